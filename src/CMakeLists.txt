@@ -38,7 +38,8 @@ add_module(metadata epochfs_feed)
 
 add_module(client epochfs_protocol epochfs_stream)
 
-add_module(fuse epochfs_client PkgConfig::fuse3 PkgConfig::liburing absl::time)
+add_module(fuse epochfs_client PkgConfig::fuse3 PkgConfig::liburing absl::synchronization
+           absl::time)
 
 add_module(bench epochfs_client epochfs_feed epochfs_config)
 

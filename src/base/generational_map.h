@@ -14,12 +14,15 @@ template <typename Key, typename Value, size_t GenerationSize>
 class GenerationalMap {
  public:
   void Store(const Key& key, Value value) {
-    if (current_generation_.size() == GenerationSize) {
+    if (is_generation_full()) {
       previous_generation_ = std::exchange(current_generation_, {});
       current_generation_.reserve(GenerationSize);
     }
     current_generation_[key] = std::move(value);
   }
+
+  // If so, the next Store drops keys.
+  bool is_generation_full() const { return current_generation_.size() == GenerationSize; }
 
   // The result is valid until the next Store or Extract.
   const Value* FindPointer(const Key& key) const {

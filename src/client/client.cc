@@ -84,6 +84,20 @@ void Client::SetDirectoryObserver(DirectoryObserver* observer) {
   supervisor_->options().directory_observer = observer;
 }
 
+std::optional<ExportedAttributes> Client::ExportAttributes(InodeId inode) {
+  if (!supervisor_->IsInstanceUsable()) return std::nullopt;
+  return supervisor_->instance().namespace_reader().ExportAttributes(inode);
+}
+
+std::optional<ExportedEntry> Client::ExportEntry(InodeId directory, std::string_view name) {
+  if (!supervisor_->IsInstanceUsable()) return std::nullopt;
+  return supervisor_->instance().namespace_reader().ExportEntry(directory, name);
+}
+
+void Client::SetExportObserver(ExportObserver* observer) {
+  supervisor_->options().export_observer = observer;
+}
+
 bool Client::HasReadGrant(const pb::Attributes& attributes) {
   return supervisor_->IsInstanceUsable() &&
          supervisor_->instance().namespace_reader().HasAttributesGrant(attributes);

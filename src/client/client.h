@@ -67,6 +67,13 @@ class Client {
   bool HasTimesGrants(InodeId directory);
   // `observer` may be null.
   void SetDirectoryObserver(DirectoryObserver* observer);
+  // Return cached state that other threads may use as an answer until the ExportObserver
+  // invalidates it, its lease expires or the eviction handler runs. Return nullopt unless the cache
+  // could answer now, and for a file that is open or that an operation uses.
+  std::optional<ExportedAttributes> ExportAttributes(InodeId inode);
+  std::optional<ExportedEntry> ExportEntry(InodeId directory, std::string_view name);
+  // `observer` may be null.
+  void SetExportObserver(ExportObserver* observer);
   // Returns whether a grant keeps other clients from changing a file with these `attributes`.
   bool HasReadGrant(const pb::Attributes& attributes);
   // `handler`, which may be null, runs before each release of such a grant.

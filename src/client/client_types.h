@@ -31,6 +31,35 @@ class DirectoryObserver {
   virtual void HandleGrantRelease(const GrantKey& key) = 0;
 };
 
+// For a copy of the cache outside the client; see Client::ExportAttributes. Each method runs before
+// the exported state stops being a valid answer, and must not call the client.
+class ExportObserver {
+ public:
+  virtual ~ExportObserver() = default;
+
+  virtual void InvalidateAttributes(InodeId inode) = 0;
+  virtual void InvalidateEntry(InodeId directory, std::string_view name) = 0;
+  virtual void InvalidateAllEntries(InodeId directory) = 0;
+};
+
+// All exported state of `shard_id` may answer the calls that start before `expiry`. It replaces the
+// shard's previous lease, even if that ends later.
+struct ExportLease {
+  ShardId shard_id{};
+  TimePoint expiry;
+};
+
+struct ExportedAttributes {
+  pb::Attributes attributes;
+  bool is_exact = false;  // Otherwise they have Freshness::kDirectoryPermissions.
+  ExportLease lease;
+};
+
+struct ExportedEntry {
+  InodeId inode{};  // 0 if the name does not exist.
+  ExportLease lease;
+};
+
 // Writes back and drops the pages of a file. It must continue if the client cancels the task.
 using PageReleaseHandler = std::function<Task<>(InodeId)>;
 
@@ -68,6 +97,7 @@ struct ClientOptions {
   std::function<void(InodeId)> on_read_release;            // See Client::SetReadReleaseHandler.
   std::function<bool()> has_queued_requests;               // See Client::SetRequestQueueProbe.
   DirectoryObserver* directory_observer = nullptr;
+  ExportObserver* export_observer = nullptr;
   KernelCacheObserver* kernel_cache_observer = nullptr;  // Needs a mount_point.
   PageReleaseHandler release_pages;                      // See Client::SetPageReleaseHandler.
   PathProtections path_protections;

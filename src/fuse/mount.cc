@@ -89,6 +89,7 @@ Task<Status> ServeMount(SystemRuntime& runtime, Client& client, MountOptions opt
       const fuse::KernelNode root,
       mount.directory_nodes.AcquireNode(options.root_inode, {}, /*is_private=*/true));
   mount.session.set_root(root);
+  mount.reply_table.set_root(root);
   mount.directory_mover.set_root(root.inode());
   const uint64_t flags = MountHiddenConnection(mount, features, IsReadOnly(fuse_options));
   CO_RETURN_IF_ERROR(mount.session.Mount(options.mount_point, fuse_options, operations,
@@ -132,6 +133,7 @@ Task<Status> ServeMount(SystemRuntime& runtime, Client& client, MountOptions opt
     co_await mount.hidden_connection.Stop();
     co_await mount.kernel_sizes.Stop();
     co_await mount.entry_invalidator.Stop();
+    co_await mount.dispatcher.StopReceiverThreads();
   };
   const auto wait_until_stopped = [&]() -> Task<> {
     co_await Task<>(std::move(stop_request));

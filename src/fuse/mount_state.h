@@ -10,6 +10,8 @@
 #include "fuse/cache/kernel_cache_updater.h"
 #include "fuse/cache/kernel_link_counts.h"
 #include "fuse/cache/kernel_sizes.h"
+#include "fuse/cache/table_responder.h"
+#include "fuse/cache/table_updates.h"
 #include "fuse/caller/caller.h"
 #include "fuse/caller/calling_thread.h"
 #include "fuse/caller/credential_cache.h"
@@ -36,12 +38,15 @@ struct MountState {
     client.SetRequestQueueProbe(
         [this] { return session.HasQueuedRequests() || hidden_connection.HasQueuedRequests(); });
     // A close takes effect before the thread's next call, although two connections report it.
-    dispatcher.SetBatchHandler([this] {
+    dispatcher.SetBatchHandler([this](bool has_table_hits) {
+      if (has_table_hits) busy_poll_policy.StartOperation();
       if (page_cache.IsAwaitingHiddenRelease()) hidden_connection.ReceiveRequests();
     });
     client.SetReadReleaseHandler([this](InodeId inode) { kernel_acls.InvalidateAcls(inode); });
     client.SetDirectoryObserver(&kernel_acls);
+    client.SetExportObserver(&reply_table);
     client.SetEvictionHandler([this](const std::shared_ptr<void>& guard) {
+      reply_table.InvalidateAllRows();
       for (const KernelNode node : file_nodes.RecordEviction())
         kernel_sizes.SetEvicted(node, true, guard);
       kernel_acls.RecordEviction();
@@ -54,6 +59,7 @@ struct MountState {
     client.SetRequestQueueProbe(nullptr);
     client.SetReadReleaseHandler(nullptr);
     client.SetDirectoryObserver(nullptr);
+    client.SetExportObserver(nullptr);
     client.SetEvictionHandler(nullptr);
   }
 
@@ -62,9 +68,12 @@ struct MountState {
   std::filesystem::path mount_point;
   dev_t device = 0;
   bool has_write_privileges = false;  // Without them, no change and no writable open is admitted.
+  ReplyTable reply_table;
+  TableResponder table_responder{reply_table, GetProcInspector(), mount_point};
   DirectoryGate directory_gate{runtime};
   RequestDispatcher dispatcher{runtime,
-                               [this](InodeId inode) { return directory_gate.IsContended(inode); }};
+                               [this](InodeId inode) { return directory_gate.IsContended(inode); },
+                               &table_responder};
   // A thread may be blocked on a page of this mount until `session` is destroyed.
   WorkerPool path_readers{runtime, /*max_thread_count=*/2};
   WorkerPool buffer_readers{runtime, /*max_thread_count=*/1024};
@@ -75,16 +84,17 @@ struct MountState {
   CallerContext callers{runtime, GetProcInspector(), WorkerReference(&path_readers),
                         WorkerReference(&buffer_readers)};
   CredentialCache credential_cache{callers.inspector};
-  ReportedAttributes reported_attributes;
-  KernelAcls kernel_acls{session};
-  DirectoryNodes directory_nodes;
+  ReportedAttributes reported_attributes{&reply_table};
+  KernelAcls kernel_acls{session, reply_table};
+  DirectoryNodes directory_nodes{&reply_table};
   FileNodes file_nodes;
   EntryInvalidator entry_invalidator{runtime, session};
-  RenameBarrier rename_barrier{callers, [this] { return session.HasQueuedRequests(); }};
+  RenameBarrier rename_barrier{callers, [this] { return session.HasQueuedRequests(); },
+                               [this](KernelNode directory) { HoldWalks(*this, directory); }};
   CreateBarrier create_barrier{callers, rename_barrier};
   SplitReads split_reads;
   SplitWrites split_writes{SplitWrites::ReadMaxRequestPageCount()};
-  KernelSizes kernel_sizes{runtime, client, session};
+  KernelSizes kernel_sizes{runtime, client, session, reply_table};
   IoUringTracker io_uring_tracker;
   PageLeaseTable page_leases;
   ProcMappingScanner mapping_scanner{runtime};

@@ -44,14 +44,14 @@ void InodeCache::EraseIfUnused(CachedInode& inode) {
 }
 
 bool InodeCache::TryUseGrant(CachedInode& inode, const CachedGrant& grant) {
-  if (!grant || inode.pending_change_count > 0 || !sessions_.GetSession(inode.id).UseLease())
+  if (!grant || inode.has_pending_change() || !sessions_.GetSession(inode.id).UseLease())
     return false;
   MarkRecentlyUsed(inode);
   return gate_.TryPassBarrier(inode.id, grant.barrier_epoch);
 }
 
 std::optional<InodeId> InodeCache::TryUseEntry(CachedInode& directory, std::string_view name) {
-  if (directory.locked_names.contains(name)) return std::nullopt;
+  if (directory.locked_names().contains(name)) return std::nullopt;
   const CachedEntry entry = GetEntry(directory, name);
   if (!TryUseGrant(directory, entry.lookup_grant ? entry.lookup_grant : directory.complete_grant))
     return std::nullopt;
@@ -76,9 +76,9 @@ InodeReference InodeCache::ApplyState(const pb::InodeState& state, CallStamp sta
     if (grant.capability() == pb::CAPABILITY_OPEN) {
       inode->open_sequence = std::max(inode->open_sequence, grant.sequence());
     } else if (grant.capability() == pb::CAPABILITY_COMPLETE) {
-      AcceptGrant(*inode, key, inode->complete_grant, grant, stamp, inode->locked_names.empty());
+      AcceptGrant(*inode, key, inode->complete_grant, grant, stamp, inode->locked_names().empty());
     } else if (grant.capability() == pb::CAPABILITY_TIMES) {
-      AcceptGrant(*inode, key, inode->times_grant, grant, stamp, inode->locked_names.empty());
+      AcceptGrant(*inode, key, inode->times_grant, grant, stamp, inode->locked_names().empty());
     } else {
       // CAPABILITY_READ would keep the shard from deleting an unlinked file.
       const bool is_needed =
@@ -95,7 +95,7 @@ void InodeCache::ApplyEntry(CachedInode& directory, std::string_view name,
   EvictLeastRecentlyUsed();
   CachedEntry cached = GetEntry(directory, name);
   if (AcceptGrant(directory, MakeKey(pb::CAPABILITY_LOOKUP, directory, name), cached.lookup_grant,
-                  entry.grant(), stamp, !directory.locked_names.contains(name))) {
+                  entry.grant(), stamp, !directory.locked_names().contains(name))) {
     cached.inode_id = InodeId{entry.inode()};
   }
   StoreEntry(directory, name, cached);
@@ -230,6 +230,9 @@ bool InodeCache::AcceptGrant(CachedInode& inode, const GrantKey& key, CachedGran
     SendRelease(inode, key, grant.sequence());
     return false;
   }
+  // A new grant on the times makes a directory's attributes exact.
+  if (is_new || Epoch{grant.barrier_epoch()} > held.barrier_epoch)
+    inode.InvalidateExport(key.capability, key.name);
   held.sequence = std::max(held.sequence, grant.sequence());
   held.barrier_epoch = std::max(held.barrier_epoch, Epoch{grant.barrier_epoch()});
   MarkRecentlyUsed(inode);
@@ -238,6 +241,8 @@ bool InodeCache::AcceptGrant(CachedInode& inode, const GrantKey& key, CachedGran
 
 void InodeCache::StoreEntry(CachedInode& directory, std::string_view name,
                             const CachedEntry& entry) {
+  if (directory.is_exported && GetEntry(directory, name).inode_id != entry.inode_id)
+    directory.InvalidateExport(pb::CAPABILITY_LOOKUP, name);
   if (entry.lookup_grant || (directory.complete_grant && entry.inode_id != InodeId{})) {
     if (directory.entries.insert_or_assign(std::string(name), entry).second) ++entry_count_;
   } else {
@@ -264,6 +269,7 @@ void InodeCache::ReleaseHeldGrant(CachedInode& inode, GrantKey key, CachedGrant&
                                   uint64_t revoked_sequence) {
   // The cached state may be newer than a reply in flight, and is about to be discarded.
   sessions_.GetSession(inode.id).calls().RecordChange(key);
+  if (held) inode.InvalidateExport(key.capability, key.name);
   if (held && key.capability != pb::CAPABILITY_READ) ReportRelease(inode, key);
   const uint64_t sequence = std::max(std::exchange(held, {}).sequence, revoked_sequence);
   if (sequence != 0) SendRelease(inode, std::move(key), sequence);

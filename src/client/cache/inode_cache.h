@@ -26,6 +26,7 @@ class InodeCache {
   // Returns the record of the partition of `directory` that holds `name`, as far as is known.
   InodeReference GetPartition(InodeId directory, std::string_view name);
   const SplitCache& splits() const { return splits_; }
+  ExportObserver* export_observer() const { return options_.export_observer; }
   void EraseIfUnused(CachedInode& inode);
 
   // Returns whether `grant` on `inode` is held, leased and past its barrier.

@@ -277,11 +277,34 @@ bool NamespaceReader::HasAttributesGrant(const pb::Attributes& attributes) {
          cache_.TryUseGrant(*inode, inode->attributes_grant);
 }
 
+std::optional<ExportedAttributes> NamespaceReader::ExportAttributes(InodeId inode_id) {
+  const InodeReference inode = cache_.GetInode(inode_id);
+  if ((!inode->is_directory() && inode->reference_count > 1) ||
+      !TryUseCache(*inode, Freshness::kDirectoryPermissions)) {
+    return std::nullopt;
+  }
+  inode->is_exported = true;
+  return ExportedAttributes{
+      .attributes = inode->GetVisibleAttributes(),
+      .is_exact = !inode->is_directory() ||
+                  (inode->attributes.split_count() == 0 && TryUseCache(*inode, Freshness::kExact)),
+      .lease = sessions_.GetSession(inode_id).GetExportLease()};
+}
+
+std::optional<ExportedEntry> NamespaceReader::ExportEntry(InodeId directory,
+                                                          std::string_view name) {
+  const InodeReference partition = cache_.GetPartition(directory, name);
+  const std::optional<InodeId> inode_id = cache_.TryUseEntry(*partition, name);
+  if (!inode_id) return std::nullopt;
+  partition->is_exported = true;
+  return ExportedEntry{*inode_id, sessions_.GetSession(partition->id).GetExportLease()};
+}
+
 bool NamespaceReader::TryUseCache(CachedInode& inode, Freshness freshness) {
   if (!inode.is_directory())
     return inode.IsSettled() && cache_.TryUseGrant(inode, inode.attributes_grant);
   if (freshness == Freshness::kExact || freshness == Freshness::kWithMappedStores) {
-    return inode.locked_names.empty() &&
+    return inode.locked_names().empty() &&
            cache_.TryUseGrant(inode,
                               inode.complete_grant ? inode.complete_grant : inode.times_grant);
   }

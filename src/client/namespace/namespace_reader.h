@@ -26,6 +26,8 @@ class NamespaceReader {
 
   bool HasTimesGrants(InodeId directory);
   bool HasAttributesGrant(const pb::Attributes& attributes);
+  std::optional<ExportedAttributes> ExportAttributes(InodeId inode_id);
+  std::optional<ExportedEntry> ExportEntry(InodeId directory, std::string_view name);
   bool IsKnownUnlinked(InodeId inode_id) const { return cache_.IsKnownUnlinked(inode_id); }
 
   // Returns whether the cached state of `inode` may answer a query now.

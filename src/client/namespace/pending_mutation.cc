@@ -3,16 +3,15 @@
 namespace epochfs {
 namespace {
 
-bool IsLocked(const EntryName& entry) { return entry.directory->locked_names.contains(entry.name); }
+bool IsLocked(const EntryName& entry) {
+  return entry.directory->locked_names().contains(entry.name);
+}
 
 }  // namespace
 
 PendingMutation::~PendingMutation() {
-  for (const InodeReference& inode : changed_inodes_) --inode->pending_change_count;
-  for (const auto& [directory, name] : locked_names_) {
-    directory->locked_names.erase(name);
-    directory->changed.NotifyAll();
-  }
+  for (const InodeReference& inode : changed_inodes_) inode->EndChange();
+  for (const auto& [directory, name] : locked_names_) directory->UnlockName(name);
 }
 
 Task<> PendingMutation::LockNames(EntryName first, std::optional<EntryName> second) {
@@ -22,12 +21,12 @@ Task<> PendingMutation::LockNames(EntryName first, std::optional<EntryName> seco
   while (std::ranges::any_of(names, IsLocked)) {
     co_await std::ranges::find_if(names, IsLocked)->directory->changed.Wait();
   }
-  for (const auto& [directory, name] : names) directory->locked_names.insert(name);
+  for (const auto& [directory, name] : names) directory->LockName(name);
   locked_names_ = std::move(names);
 }
 
 void PendingMutation::DeclareChangedInode(InodeReference inode) {
-  ++inode->pending_change_count;
+  inode->BeginChange();
   changed_inodes_.push_back(std::move(inode));
 }
 

@@ -4,6 +4,7 @@
 
 #include <vector>
 
+#include "client/client_types.h"
 #include "client/instance_context.h"
 #include "client/sessions/call_tracker.h"
 #include "client/sessions/release_queue.h"
@@ -83,6 +84,12 @@ class ShardSession {
   // Returns whether the lease and the writer's confirmation allow the use of cached state now.
   // Keeps the session from idling.
   bool UseLease();
+  // Returns the time until which UseLease would allow the use of the grants that are now held.
+  ExportLease GetExportLease() const {
+    const TimePoint writer_expiry =
+        writer_.has_unrecorded_grants() ? writer_.GetExpiry() : TimePoint::max();
+    return {shard_id_, std::min(lease_.expiry(), writer_expiry)};
+  }
   // Waits while the session exists and UseLease would fail, and then returns the result of
   // `use_cache`. The wait for a lapsed lease is bounded, because a shard may be too slow to ever
   // deliver a valid one.

@@ -2,6 +2,7 @@
 
 #include <absl/time/time.h>
 
+#include "fuse/cache/reply_table.h"
 #include "fuse/session/kernel_session.h"
 #include "protocol/permissions.h"
 
@@ -75,6 +76,10 @@ void ReportedAttributes::Record(const pb::Attributes& attributes) {
     }
     state.min_link_count = std::min(state.min_link_count, previous->min_link_count);
     state.is_owner_confirmed = !MayHaveOtherOwner(attributes);
+  }
+  if (table_ != nullptr) {
+    table_->RecordReport(attributes, sequence_);
+    if (inodes_.is_generation_full()) table_->InvalidateAllRows();
   }
   inodes_.Store(inode, std::move(state));
   if (S_ISFIFO(attributes.mode())) {

@@ -12,6 +12,8 @@
 
 namespace epochfs::fuse {
 
+class ReplyTable;
+
 struct stat ToStat(const pb::Attributes& attributes);
 
 // `field_mask` has the FUSE_SET_ATTR_ bits of the valid fields in `values`.
@@ -21,6 +23,9 @@ pb::AttributeChanges ToAttributeChanges(const struct stat& values, int field_mas
 // between the lookup and the getattr of one stat call, or as a working directory or an open FIFO.
 class ReportedAttributes {
  public:
+  // `table`, which may be null, keeps only rows that repeat a record.
+  explicit ReportedAttributes(ReplyTable* table = nullptr) : table_(table) {}
+
   void Record(const pb::Attributes& attributes);
   // Finds only recently recorded inodes.
   std::optional<pb::Attributes> Find(InodeId inode) const;
@@ -56,6 +61,7 @@ class ReportedAttributes {
     bool is_owner_confirmed = true;
   };
 
+  ReplyTable* table_;
   uint64_t sequence_ = 0;
   GenerationalMap<InodeId, InodeState, 14'000> inodes_;
   GenerationalMap<InodeId, std::string, 3'500> symlink_targets_;

@@ -21,6 +21,10 @@ Status ReplyWithDirectory(Request& request, KernelNode parent, const std::string
       mount.entry_invalidator.StartInvalidation(old_parent, old_name);
     }
   }
+  if (!request.is_mutation()) {
+    PublishAttributes(mount, node, attributes);
+    PublishEntry(mount, parent, name, node);
+  }
   if (!request.Reply(fuse_reply_entry, &entry)) nodes.ForgetLookups(node, 1);
   return {};
 }

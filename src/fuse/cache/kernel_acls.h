@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "client/client_types.h"
+#include "fuse/cache/reply_table.h"
 #include "fuse/session/kernel_session.h"
 
 namespace epochfs::fuse {
@@ -13,7 +14,7 @@ namespace epochfs::fuse {
 // time for which the client holds a grant on the attributes.
 class KernelAcls final : public DirectoryObserver {
  public:
-  explicit KernelAcls(const KernelSession& session) : session_(session) {}
+  KernelAcls(const KernelSession& session, ReplyTable& table) : session_(session), table_(table) {}
 
   // Call before the reply to a request for an ACL. The kernel does not cache a reply that an
   // invalidation has overtaken.
@@ -27,10 +28,15 @@ class KernelAcls final : public DirectoryObserver {
 
   // Call before the grant ends, and after this mount has changed the mode or an ACL.
   void InvalidateAcls(InodeId inode) {
+    table_.InvalidateAttributes(inode);
     auto entry = cached_nodes_.lower_bound({inode, 0});
     for (; entry != cached_nodes_.end() && entry->first == inode;
          entry = cached_nodes_.erase(entry))
       session_.InvalidateAttributes(entry->second);
+  }
+
+  bool MayBeCached(KernelNode node) const {
+    return cached_nodes_.contains({node.inode(), node.id});
   }
 
   void RecordEviction() {
@@ -44,6 +50,7 @@ class KernelAcls final : public DirectoryObserver {
   }
 
   const KernelSession& session_;
+  ReplyTable& table_;
   absl::btree_set<std::pair<InodeId, uint64_t>> cached_nodes_;
 };
 

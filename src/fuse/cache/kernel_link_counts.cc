@@ -37,6 +37,7 @@ Task<bool> KernelLinkCounts::PrepareRemovalReply(pid_t thread_id, KernelNode fil
   const auto removal = std::make_shared<Removal>();
   removal->thread = mount_.callers.threads.GetRecord(thread_id);
   last_removals_.Store(file.inode(), removal);
+  mount_.reply_table.InvalidateAttributes(file.inode());
   const uint32_t min_link_count = mount_.reported_attributes.GetMinLinkCount(file.inode());
   if (min_link_count < kMinLinkCountBeforeRemoval) {
     refreshes_.Spawn(RefreshLinkCount(file, removal));
@@ -76,6 +77,12 @@ bool KernelLinkCounts::TryPrepareReply(pid_t thread_id, pb::Attributes& attribut
   return true;
 }
 
+bool KernelLinkCounts::MayDelayReply(const pb::Attributes& attributes) const {
+  if (S_ISDIR(attributes.mode())) return !refreshing_removals_.empty();
+  return attributes.link_count() == 1 &&
+         last_removals_.FindPointer(InodeId{attributes.inode()}) != nullptr;
+}
+
 bool KernelLinkCounts::IsPending(const Removal& removal) const {
   const TimePoint now = mount_.runtime.GetTime();
   if (!removal.reply_time || now < removal.refresh_deadline) return true;
@@ -87,6 +94,7 @@ bool KernelLinkCounts::IsPending(const Removal& removal) const {
 Task<> KernelLinkCounts::RefreshLinkCount(KernelNode file, std::shared_ptr<Removal> removal) {
   removal->refresh_deadline = mount_.runtime.GetDeadline(kRootLockTimeout);
   const auto entry = refreshing_removals_.insert(refreshing_removals_.end(), removal);
+  mount_.reply_table.InvalidateAllRows();
   const auto attributes = co_await mount_.client.GetAttributes(file.inode());
   if (attributes && attributes->link_count() > 0) {
     co_await mount_.path_walkers.RunOnWorker(

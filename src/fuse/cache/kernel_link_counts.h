@@ -26,6 +26,8 @@ class KernelLinkCounts {
   // Returns false if a reply to `thread_id` must wait, and then read `attributes` again. May raise
   // the link count for the mount's own threads.
   bool TryPrepareReply(pid_t thread_id, pb::Attributes& attributes);
+  // Returns false only if TryPrepareReply has no effect until the inode's row is invalidated.
+  bool MayDelayReply(const pb::Attributes& attributes) const;
 
   static constexpr Duration kReplyRetryInterval = 200us;
 

@@ -333,6 +333,7 @@ Task<> KernelSizes::Stop() {
 }
 
 KernelSizes::OpenNode& KernelSizes::AcquireNode(KernelNode node) {
+  table_.InvalidateFile(node.inode());
   OpenNode& state = open_nodes_[node.id];
   if (++state.open_count == 1) state.sizes = closed_nodes_.Find(node.id).value_or(ReportedSizes{});
   return state;
@@ -341,6 +342,7 @@ KernelSizes::OpenNode& KernelSizes::AcquireNode(KernelNode node) {
 void KernelSizes::ReleaseNode(KernelNode node) {
   const auto entry = open_nodes_.find(node.id);
   if (--entry->second.open_count > 0) return;
+  if (closed_nodes_.is_generation_full()) table_.InvalidateAllRows();
   closed_nodes_.Store(node.id, entry->second.sizes);
   open_nodes_.erase(entry);
 }

@@ -11,6 +11,7 @@
 #include "client/client.h"
 #include "fuse/cache/attribute_refresher.h"
 #include "fuse/cache/change_reply.h"
+#include "fuse/cache/reply_table.h"
 #include "fuse/cache/size_set.h"
 #include "fuse/session/kernel_session.h"
 #include "protocol/limits.h"
@@ -33,9 +34,12 @@ class KernelSizes {
   // send each read, which then fails. See journal/evicted-descriptor-end-of-file.md.
   static constexpr uint64_t kEvictedSize = kMaxFileSize;
 
-  KernelSizes(SystemRuntime& runtime, Client& client, const KernelSession& session)
-      : runtime_(runtime), client_(client), session_(session) {}
+  KernelSizes(SystemRuntime& runtime, Client& client, const KernelSession& session,
+              ReplyTable& table)
+      : runtime_(runtime), client_(client), session_(session), table_(table) {}
 
+  // If so, repeating the last RecordSize has no effect. The end of that invalidates a file's row.
+  bool IsIdle(KernelNode node) const { return !open_nodes_.contains(node.id); }
   AttributeRefresher& refresher() { return refresher_; }
 
   // Call before the reply to an open or a create.
@@ -184,6 +188,7 @@ class KernelSizes {
   SystemRuntime& runtime_;
   Client& client_;
   const KernelSession& session_;
+  ReplyTable& table_;
   bool is_stopped_ = false;
   AttributeRefresher refresher_{runtime_};
   // A notification must not queue behind workers whose pages stay locked until it is sent.

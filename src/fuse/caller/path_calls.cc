@@ -53,19 +53,11 @@ const PathCall* FindPathCall(const SystemCall& call) {
 }
 
 // Returns an empty path on any failure.
-std::filesystem::path ReadPath(CallerInspector& inspector, pid_t thread_id, uint64_t address) {
+std::string ReadPath(CallerInspector& inspector, pid_t thread_id, uint64_t address) {
   std::array<char, kMaxPathSize> buffer{};
   const iovec source{.iov_base = std::bit_cast<void*>(address), .iov_len = buffer.size()};
   inspector.ReadMemory(thread_id, {&source, 1}, {buffer.data(), buffer.size()});
   return std::ranges::count(buffer, '\0') > 0 ? buffer.data() : "";
-}
-
-// For a call whose arguments start with a descriptor and a path. Returns a relative path on
-// failure.
-std::filesystem::path ReadAbsolutePath(CallerInspector& inspector, pid_t thread_id,
-                                       const SystemCall& call) {
-  return inspector.ReadDescriptorPath(thread_id, static_cast<int>(call.arguments[0])) /
-         ReadPath(inspector, thread_id, call.arguments[1]);
 }
 
 // Returns nullopt after a timeout.
@@ -75,9 +67,11 @@ Task<std::optional<std::vector<std::filesystem::path>>> ReadPaths(CallingThread&
                                                                   Duration timeout) {
   const auto read_paths = [path_call, call, &inspector = request.inspector(),
                            thread_id = request.thread_id()] {
-    std::vector paths{ReadPath(inspector, thread_id, call.arguments[path_call.path_index])};
+    std::vector<std::filesystem::path> paths{
+        ReadPath(inspector, thread_id, call.arguments[path_call.path_index])};
     if (path_call.second_path_index != 0)
-      paths.push_back(ReadPath(inspector, thread_id, call.arguments[path_call.second_path_index]));
+      paths.emplace_back(
+          ReadPath(inspector, thread_id, call.arguments[path_call.second_path_index]));
     return paths;
   };
   co_return co_await request.context().runtime.RunWithTimeout(
@@ -151,13 +145,20 @@ Task<bool> MayResolveParentEntry(CallingThread& request, const SystemCall& call)
   co_return !paths || std::ranges::any_of(*paths, may_have_parent_entry);
 }
 
+bool IsStatByPath(const SystemCall& call) {
+  return call.number == SYS_newfstatat || call.number == SYS_statx;
+}
+
+std::string ReadAbsolutePath(CallerInspector& inspector, pid_t thread_id, const SystemCall& call) {
+  std::string path = ReadPath(inspector, thread_id, call.arguments[1]);
+  if (path.starts_with('/')) return path;
+  return inspector.ReadDescriptorPath(thread_id, static_cast<int>(call.arguments[0])) / path;
+}
+
 Task<bool> IsStatOfDescendant(Request& request, InodeId directory, const SystemCall& call) {
   MountState& mount = request.mount();
   // A link that the kernel has followed back to `directory` may have been removed since.
-  if ((call.number != SYS_newfstatat && call.number != SYS_statx) ||
-      request.thread().has_found_symlink) {
-    co_return false;
-  }
+  if (!IsStatByPath(call) || request.thread().has_found_symlink) co_return false;
   const std::filesystem::path path = co_await ComputeOnWorker(
       mount.path_readers,
       std::bind_front(ReadAbsolutePath, std::ref(request.inspector()), request.thread_id(), call));

@@ -26,6 +26,10 @@ Task<std::optional<std::vector<std::string>>> ReadPathNames(CallingThread& reque
 // Returns false only if `call` certainly follows no "..".
 Task<bool> MayResolveParentEntry(CallingThread& request, const SystemCall& call);
 
+bool IsStatByPath(const SystemCall& call);
+// For such a call. Returns a relative path on failure. Can block on a page fault.
+std::string ReadAbsolutePath(CallerInspector& inspector, pid_t thread_id, const SystemCall& call);
+
 // Returns true only if `call` is a stat of a path below `directory`, so that it does not return the
 // attributes of `directory`. It costs several times as much as a getattr, and waits for any page
 // fault on the path, so the caller must be able to cancel it.

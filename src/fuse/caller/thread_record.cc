@@ -20,6 +20,12 @@ bool ThreadRecord::IsRestarted(TimePoint now) const {
   return restart_time_ && now - *restart_time_ < kRestartTimeout;
 }
 
+bool ThreadRecord::NeedsHandler(TimePoint now) const {
+  return deferred_rename_parent || create_conflict || outdated_ancestor.id != 0 ||
+         trace.former_parent.node_id != 0 || trace.admission != DirectoryGate::Admission{} ||
+         !removed_name_.empty() || IsRestarted(now);
+}
+
 void ThreadRecord::FinishRestartedCall() {
   restart_time_.reset();
   removed_name_.clear();

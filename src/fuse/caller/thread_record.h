@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <memory>
 #include <optional>
 #include <string>
@@ -52,6 +53,12 @@ class ThreadRecord {
 
   // Returns the trace of the previous request.
   RequestTrace BeginRequest(TimePoint now);
+  // For the requests that ReplyTable has answered.
+  void AddRequests(uint64_t count) { request_count_ += count; }
+  // Returns whether only a handler may answer the thread's next request.
+  bool NeedsHandler(TimePoint now) const;
+  // If so, the thread may be blocked although its last request is counted and answered.
+  bool HasUnsentReply() const { return unsent_reply_count != nullptr && *unsent_reply_count > 0; }
 
   // After ESTALE, the kernel restarts the system call, but only once, so the requests of the second
   // attempt must not cause another ESTALE.
@@ -76,7 +83,10 @@ class ThreadRecord {
   std::weak_ptr<DirectoryStream> directory_stream;  // The last one that the thread opened.
   std::string found_directory_name;                 // Empty if its last lookup found no directory.
   bool has_found_symlink = false;                   // In its last lookup that found no directory.
-  uint64_t page_watch_version = 0;                  // At the last read.
+  // Also set by a repeated lookup, whose first result may have reset has_found_symlink.
+  bool may_have_followed_symlink = false;
+  const std::atomic<uint32_t>* unsent_reply_count = nullptr;  // See ReplyTable.
+  uint64_t page_watch_version = 0;                            // At the last read.
   uint64_t page_read_count = 0;
   KernelNode outdated_ancestor = 0;        // See DirectoryMover::CheckRenameAncestors.
   KernelNode found_file = 0;               // In its last lookup.

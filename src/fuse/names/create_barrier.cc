@@ -22,9 +22,6 @@ constexpr Duration kMaxPollInterval = 2ms;
 Task<RenameBarrier::Guard> CreateBarrier::PrepareNegativeReply(CallingThread& request,
                                                                KernelNode parent,
                                                                std::string name) {
-  // A thread that is alone in its directory does not pay for an inspection.
-  if (!rename_barrier_.HasOtherWalks(request.thread_id(), parent))
-    co_return RecordCreation(request, parent, std::move(name), /*has_create_request=*/false);
   if (!MayCreateFile(co_await ReadSystemCallOrUnknown(request, parent.inode()))) co_return nullptr;
   RenameBarrier::Guard guard =
       RecordCreation(request, parent, std::move(name), /*has_create_request=*/false);
@@ -72,6 +69,7 @@ RenameBarrier::Guard CreateBarrier::RecordCreation(CallingThread& request, Kerne
                                           .reply = {.thread = request.shared_thread()},
                                           .deadline = now + kCreationTimeout});
   creations_[{parent.id, request.thread_id()}] = creation;
+  rename_barrier_.HoldWalks(parent);
   return {nullptr, [this, creation](void*) {
             creation->is_answered = true;
             creation->deadline = runtime_.GetDeadline(kAnsweredCreationTimeout);

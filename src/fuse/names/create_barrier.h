@@ -29,6 +29,12 @@ class CreateBarrier {
   // Call before the reply to a getattr or an ACL read of `directory`. Includes the wait for the
   // RenameBarrier.
   Task<> PrepareDirectoryReply(CallingThread& request, KernelNode directory);
+  // Returns whether PrepareDirectoryReply may wait.
+  bool MayDelayReply(KernelNode directory) const {
+    const auto entry = creations_.lower_bound({directory.id, 0});
+    return (entry != creations_.end() && entry->first.first == directory.id) ||
+           rename_barrier_.HasRename(directory);
+  }
 
  private:
   struct Creation {

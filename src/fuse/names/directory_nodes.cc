@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "fuse/cache/reply_table.h"
+
 namespace epochfs::fuse {
 
 Result<KernelNode> DirectoryNodes::AcquireNode(InodeId directory, const Location& location,
@@ -22,7 +24,7 @@ Result<KernelNode> DirectoryNodes::AcquireNode(InodeId directory, const Location
   }
   const KernelNode node(directory, index);
   nodes.insert(nodes.begin() + index, {.id = node.id, .location = location, .lookup_count = 1});
-  if (!is_private) node_ids_by_location_[location] = node.id;
+  if (!is_private) SetNodeAt(location, node.id);
   return node;
 }
 
@@ -31,6 +33,7 @@ bool DirectoryNodes::ForgetLookups(KernelNode node, uint64_t lookup_count) {
   if (directory == directories_.end()) return false;
   auto& nodes = directory->second;
   auto* const entry = std::ranges::find(nodes, node.id, &Node::id);
+  if (table_ != nullptr) entry->lookup_count += table_->TakeLookupCount(node);
   entry->lookup_count -= lookup_count;
   if (entry->lookup_count > 0) return false;
   if (IsIndexed(*entry)) RemoveLocation(entry->location);
@@ -82,8 +85,9 @@ void DirectoryNodes::MoveNode(KernelNode node, const Location& new_location, boo
   for (Node& entry : directory->second) {
     if (entry.id != node.id) continue;
     if (IsIndexed(entry)) RemoveLocation(entry.location);
+    if (table_ != nullptr) table_->InvalidateAttributes(node.inode());
     entry.location = new_location;
-    if (!is_private) node_ids_by_location_[new_location] = node.id;
+    if (!is_private) SetNodeAt(new_location, node.id);
   }
 }
 
@@ -109,6 +113,17 @@ std::vector<DirectoryNodes::Location> DirectoryNodes::ListLocations(InodeId dire
 bool DirectoryNodes::HasSeveralNodes(InodeId directory) const {
   const auto entry = directories_.find(directory);
   return entry != directories_.end() && entry->second.size() > 1;
+}
+
+void DirectoryNodes::SetNodeAt(const Location& location, uint64_t node_id) {
+  if (FindNode(location).value_or(0).id == node_id) return;
+  if (table_ != nullptr)
+    table_->InvalidateEntry(KernelNode(location.first).inode(), location.second);
+  if (node_id == 0) {
+    node_ids_by_location_.erase(location);
+  } else {
+    node_ids_by_location_[location] = node_id;
+  }
 }
 
 bool DirectoryNodes::IsIndexed(const Node& node) const {

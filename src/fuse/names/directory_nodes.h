@@ -21,9 +21,14 @@
 
 namespace epochfs::fuse {
 
+class ReplyTable;
+
 class DirectoryNodes {
  public:
   using Location = std::pair<uint64_t, std::string>;  // A parent's node id and a name.
+
+  // `table`, which may be null, loses the rows that a change outdates, and adds its lookups.
+  explicit DirectoryNodes(ReplyTable* table = nullptr) : table_(table) {}
 
   // Returns the node for an entry reply, and counts that lookup. Fails if the kernel still uses
   // KernelNode::kAliasCount other nodes of `directory`. No other lookup gets a private node.
@@ -33,7 +38,7 @@ class DirectoryNodes {
   // Returns whether `node` was a directory node and has no lookup left.
   bool ForgetLookups(KernelNode node, uint64_t lookup_count);
   // Call when the kernel removes or replaces its entry at `location`.
-  void RemoveLocation(const Location& location) { node_ids_by_location_.erase(location); }
+  void RemoveLocation(const Location& location) { SetNodeAt(location, 0); }
   std::optional<KernelNode> FindNode(const Location& location) const;
   bool HasNodeAt(const Location& location, InodeId directory) const {
     return FindNode(location).value_or(0).inode() == directory;
@@ -66,6 +71,10 @@ class DirectoryNodes {
   // Returns whether the kernel's entry at the node's location is that node.
   bool IsIndexed(const Node& node) const;
 
+  // The only change of the index. A `node_id` of 0 removes the location.
+  void SetNodeAt(const Location& location, uint64_t node_id);
+
+  ReplyTable* table_;
   absl::flat_hash_map<InodeId, absl::InlinedVector<Node, 1>> directories_;
   absl::btree_map<Location, uint64_t> node_ids_by_location_;
 };

@@ -30,12 +30,20 @@ class LookupHistory {
     InodeId inode{};       // Of any type. 0 if the name is missing.
     uint64_t name_change_count = 0;
     uint64_t start_sequence = 0;  // Of ReportedAttributes.
+    bool is_repeated = false;
   };
+
+  LookupHistory() = default;
+  explicit LookupHistory(Lookup only_lookup) : last_(std::move(only_lookup)) {}
 
   // A repeated name replaces its result: the kernel repeats a lookup after a failed revalidation.
   void BeginLookup(KernelNode parent, const std::string& name, uint64_t start_sequence) {
-    if (last_.parent_node_id != parent.id || last_.name != name) previous_ = std::move(last_);
-    last_ = {.parent_node_id = parent.id, .name = name, .start_sequence = start_sequence};
+    const bool is_repeated = last_.parent_node_id == parent.id && last_.name == name;
+    if (!is_repeated) previous_ = std::move(last_);
+    last_ = {.parent_node_id = parent.id,
+             .name = name,
+             .start_sequence = start_sequence,
+             .is_repeated = is_repeated};
   }
 
   void RecordEntry(InodeId inode, uint64_t name_change_count) {

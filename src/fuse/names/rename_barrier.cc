@@ -18,7 +18,9 @@ constexpr int kMaxQueuePollCount = 3;
 
 bool RenameBarrier::Reply::CheckApplied(CallerInspector& inspector) {
   const pid_t thread_id = thread->thread_id();
-  if (HasNextRequest() || inspector.ReadState(thread_id) != ThreadState::kRunning) return true;
+  if (HasNextRequest()) return true;
+  if (thread->HasUnsentReply()) return false;
+  if (inspector.ReadState(thread_id) != ThreadState::kRunning) return true;
   const Duration cpu_time = inspector.ReadCpuTime(thread_id);
   if (!start_cpu_time) {
     start_cpu_time = cpu_time;
@@ -39,14 +41,14 @@ Task<> RenameBarrier::PrepareDirectoryReply(ThreadPointer thread, KernelNode dir
     }
     co_await runtime_.Sleep(delay);
   }
-  RecordStep(std::move(thread), {directory.id, ""});
+  RecordStep(std::move(thread), {directory.id, ""}, runtime_.GetTime());
 }
 
 RenameBarrier::Guard RenameBarrier::BeginLookup(ThreadPointer thread,
                                                 DirectoryNodes::Location location) {
   const auto lookup = running_lookups_.insert(running_lookups_.end(), std::move(location));
   return {nullptr, [this, thread = std::move(thread), lookup](void*) {
-            RecordStep(thread, std::move(*lookup));
+            RecordStep(thread, std::move(*lookup), runtime_.GetTime());
             running_lookups_.erase(lookup);
           }};
 }
@@ -60,6 +62,7 @@ Task<RenameBarrier::Guard> RenameBarrier::PrepareRenameReply(ThreadPointer threa
   int remaining_poll_count = 0;
   for (Duration delay = kMinPollInterval; runtime_.GetTime() < rename->deadline;
        delay = std::min(2 * delay, kMaxPollInterval)) {
+    hold_walks_(source.first);
     if (PollSteps(thread->thread_id(), source) ||
         std::ranges::count(running_lookups_, source) > 0) {
       remaining_poll_count = kMaxQueuePollCount;
@@ -69,12 +72,6 @@ Task<RenameBarrier::Guard> RenameBarrier::PrepareRenameReply(ThreadPointer threa
     co_await runtime_.Sleep(delay);
   }
   co_return Guard(nullptr, [rename](void*) { rename->is_answered = true; });
-}
-
-bool RenameBarrier::HasOtherWalks(pid_t thread_id, KernelNode directory) const {
-  return std::ranges::any_of(last_steps_, [&](const auto& entry) {
-    return entry.first != thread_id && entry.second.location.first == directory.id;
-  });
 }
 
 Task<> RenameBarrier::WaitForEarlierWalks(pid_t thread_id, KernelNode directory) {
@@ -91,12 +88,15 @@ Task<> RenameBarrier::WaitForEarlierWalks(pid_t thread_id, KernelNode directory)
   for (Duration delay = kMinPollInterval; !replies.empty() && runtime_.GetTime() < deadline;
        delay = std::min(2 * delay, kMaxPollInterval)) {
     co_await runtime_.Sleep(delay);
+    hold_walks_(directory);
     std::erase_if(replies, [this](Reply& reply) { return reply.CheckApplied(inspector_); });
   }
 }
 
-void RenameBarrier::RecordStep(ThreadPointer thread, DirectoryNodes::Location location) {
+void RenameBarrier::RecordStep(ThreadPointer thread, DirectoryNodes::Location location,
+                               TimePoint time) {
   const TimePoint now = runtime_.GetTime();
+  if (now >= time + kBarrierTimeout) return;
   if (now >= next_expiry_time_) {
     next_expiry_time_ = now + kBarrierTimeout;
     absl::erase_if(last_steps_, [&](const auto& entry) { return now >= entry.second.expiry_time; });
@@ -104,7 +104,7 @@ void RenameBarrier::RecordStep(ThreadPointer thread, DirectoryNodes::Location lo
   const pid_t thread_id = thread->thread_id();
   last_steps_.insert_or_assign(thread_id, WalkStep{.reply = {.thread = std::move(thread)},
                                                    .location = std::move(location),
-                                                   .expiry_time = now + kBarrierTimeout});
+                                                   .expiry_time = time + kBarrierTimeout});
 }
 
 bool RenameBarrier::PollSteps(pid_t thread_id, const DirectoryNodes::Location& source) {

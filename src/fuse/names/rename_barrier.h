@@ -34,18 +34,26 @@ class RenameBarrier {
   };
 
   // `has_queued_requests` tells whether the kernel has requests that the mount has yet to read.
-  RenameBarrier(CallerContext& callers, std::function<bool()> has_queued_requests)
+  // After `hold_walks`, each getattr of its directory reaches PrepareDirectoryReply, and all
+  // earlier steps are recorded.
+  RenameBarrier(CallerContext& callers, std::function<bool()> has_queued_requests,
+                std::function<void(KernelNode)> hold_walks)
       : runtime_(callers.runtime),
         inspector_(callers.inspector),
-        has_queued_requests_(std::move(has_queued_requests)) {}
+        has_queued_requests_(std::move(has_queued_requests)),
+        hold_walks_(std::move(hold_walks)) {}
 
   // Call before the reply to a getattr of `directory`.
   Task<> PrepareDirectoryReply(ThreadPointer thread, KernelNode directory);
   // Destroy the results of these two after the reply.
   Guard BeginLookup(ThreadPointer thread, DirectoryNodes::Location location);
   Task<Guard> PrepareRenameReply(ThreadPointer thread, DirectoryNodes::Location source);
-  // Returns whether the last step of another thread's walk was in `directory`.
-  bool HasOtherWalks(pid_t thread_id, KernelNode directory) const;
+  bool HasRename(KernelNode directory) const {
+    return renames_.FindPointer(directory.id) != nullptr;
+  }
+  void HoldWalks(KernelNode directory) const { hold_walks_(directory); }
+  // For a reply that has bypassed this class. The name is empty for a getattr.
+  void RecordStep(ThreadPointer thread, DirectoryNodes::Location location, TimePoint time);
   // Waits until the other threads whose last reply is a getattr of `directory` have passed it.
   Task<> WaitForEarlierWalks(pid_t thread_id, KernelNode directory);
 
@@ -62,13 +70,13 @@ class RenameBarrier {
     bool is_answered = false;
   };
 
-  void RecordStep(ThreadPointer thread, DirectoryNodes::Location location);
   // Returns whether the last reply to another thread leads to `source`. Removes the applied ones.
   bool PollSteps(pid_t thread_id, const DirectoryNodes::Location& source);
 
   Runtime& runtime_;
   CallerInspector& inspector_;
   std::function<bool()> has_queued_requests_;
+  std::function<void(KernelNode)> hold_walks_;
   std::list<DirectoryNodes::Location> running_lookups_;
   absl::flat_hash_map<pid_t, WalkStep> last_steps_;
   TimePoint next_expiry_time_;

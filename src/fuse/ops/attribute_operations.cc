@@ -26,6 +26,7 @@ bool SendAttributes(Request& request, KernelNode node, const pb::Attributes& att
     values.st_blksize = kContendedDirectoryIoSize;
   if (request.is_mutation() && !request.is_answered())
     request.mount().kernel_sizes.RecordChangingThread(node, request.thread_id());
+  if (!request.is_mutation()) PublishAttributes(request.mount(), node, attributes);
   return request.Reply(fuse_reply_attr, &values, /*attr_timeout=*/0.0);
 }
 
@@ -304,6 +305,7 @@ Task<Status> ReplyWithAcl(Request& request, KernelNode node, std::string name, s
   auto attributes = co_await mount.client.GetAttributes(
       node.inode(), Freshness::kDirectoryPermissions, request.caller().uid());
   mount.kernel_acls.PrepareReply(node, attributes && mount.client.HasReadGrant(*attributes));
+  if (mount.kernel_acls.MayBeCached(node)) mount.reply_table.AllowAclReplies(node);
   if (HasErrorCode(attributes, ErrorCode::kStale)) {
     if (auto last_attributes = mount.reported_attributes.Find(node.inode()))
       attributes = *std::move(last_attributes);

@@ -90,13 +90,17 @@ Task<Status> LookUpName(Request& request, KernelNode parent, std::string name) {
         request, {history.previous().parent_node_id, history.previous().name}, {parent.id, name}));
   }
   RenameBarrier::Guard barrier;
-  if (HasErrorCode(attributes, ErrorCode::kNotFound))
+  if (HasErrorCode(attributes, ErrorCode::kNotFound)) {
     barrier = co_await mount.create_barrier.PrepareNegativeReply(request, parent, name);
+    if (barrier.use_count() == 0) PublishEntry(mount, parent, name, /*node=*/0);
+  }
   request.AllowThreadedReply();
   if (file.id == 0) co_return ReplyWithEntry(request, parent, name, attributes);
   fuse_entry_param entry = MakeFileEntry(mount, parent, name, *attributes);
   entry.ino = file.id;
-  SendFileEntry(request, entry);
+  mount.kernel_sizes.RecordSize(file, attributes->size());
+  if (PublishAttributes(mount, file, *attributes)) PublishEntry(mount, parent, name, file);
+  request.Reply(fuse_reply_entry, &entry);
   co_return {};
 }
 

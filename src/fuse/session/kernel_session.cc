@@ -3,7 +3,6 @@
 #include <absl/strings/str_join.h>
 #include <fcntl.h>
 #include <linux/fuse.h>
-#include <poll.h>
 #include <sys/ioctl.h>
 #include <sys/syscall.h>
 #include <unistd.h>
@@ -128,7 +127,9 @@ Status KernelSession::Mount(const std::string& mount_point, const std::vector<st
   ASSIGN_OR_RETURN(session_,
                    MountSession(mount_point, absl::StrJoin(options, ","), operations, this));
   const int descriptor = device();
-  const fuse_custom_io custom_io{.writev = WriteMessage, .read = ReadMessage};
+  // libfuse requires a read function, although DeviceReader reads the requests.
+  const fuse_custom_io custom_io{.writev = WriteMessage,
+                                 .read = [](int, void*, size_t, void*) { return ssize_t{-1}; }};
   if (const int result = fuse_session_custom_io(session_.get(), &custom_io, descriptor);
       result != 0) {
     return MakeSystemError(-result, "fuse_session_custom_io");
@@ -142,19 +143,6 @@ void KernelSession::ConfigureConnection(void* session, fuse_conn_info* connectio
   connection->max_background = kMaxBackgroundRequestCount;
   connection->congestion_threshold = kMaxBackgroundRequestCount;
   self.patch_next_reply_ = std::bind_front(PatchInitReply, self.features_.extended_flags);
-}
-
-ssize_t KernelSession::ReadMessage(int descriptor, void* buffer, size_t size, void* session) {
-  const ssize_t read_size = read(descriptor, buffer, size);
-  if (read_size <= 0) return read_size;
-  const auto translate_root = [&](uint64_t& node_id) {
-    if (node_id == FUSE_ROOT_ID) node_id = static_cast<KernelSession*>(session)->root_.id;
-  };
-  auto* header = static_cast<fuse_in_header*>(buffer);
-  translate_root(header->nodeid);
-  if (header->opcode == FUSE_RENAME || header->opcode == FUSE_RENAME2)
-    translate_root(reinterpret_cast<fuse_rename_in*>(header + 1)->newdir);
-  return read_size;
 }
 
 ssize_t KernelSession::WriteMessage(int descriptor, iovec* parts, int part_count, void* session) {
@@ -179,12 +167,6 @@ void KernelSession::QueueReply(std::span<const iovec> parts, BytesList data) {
     unowned_parts.append(static_cast<const char*>(part.iov_base), part.iov_len);
   data.insert(data.begin(), Bytes::FromString(std::move(unowned_parts)));
   reply_writers_.QueueReply(device(), data);
-}
-
-bool KernelSession::HasQueuedRequests() const {
-  if (session_ == nullptr) return false;
-  pollfd event{.fd = device(), .events = POLLIN};
-  return poll(&event, 1, /*timeout=*/0) < 0 || (event.revents & POLLIN) != 0;
 }
 
 void KernelSession::SetBackingIdOfNextReply(int backing_id) {

@@ -65,9 +65,9 @@ class KernelSession {
   Status Mount(const std::string& mount_point, const std::vector<std::string>& options,
                fuse_lowlevel_ops operations, Features features);
   // Passes requests to `operations` until the file system is unmounted.
-  Task<Status> ServeRequests() { return dispatcher_.ServeRequests(session_.get()); }
+  Task<Status> ServeRequests() { return dispatcher_.ServeRequests(session_.get(), root_); }
   // Returns whether the kernel has requests that ServeRequests has yet to read.
-  bool HasQueuedRequests() const;
+  bool HasQueuedRequests() const { return dispatcher_.HasUnreadRequests(); }
 
   // The next reply must answer an open or a create. It gets FOPEN_PARALLEL_DIRECT_WRITES, and
   // FOPEN_PASSTHROUGH unless `backing_id` is 0.
@@ -106,7 +106,6 @@ class KernelSession {
   uint64_t ToKernelId(KernelNode node) const {
     return node.id == root_.id ? FUSE_ROOT_ID : node.id;
   }
-  static ssize_t ReadMessage(int descriptor, void* buffer, size_t size, void* session);
   static void ConfigureConnection(void* session, fuse_conn_info* connection);
   static ssize_t WriteMessage(int descriptor, iovec* parts, int part_count, void* session);
   void QueueReply(std::span<const iovec> parts, BytesList data);

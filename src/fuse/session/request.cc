@@ -9,6 +9,7 @@ constexpr Duration kSignalCheckInterval = 100ms;
 
 Task<> ServeRequest(fuse_req_t handle, const LatencyHistogram& latency,
                     absl::FunctionRef<Task<Status>(Request&)> handler) {
+  ApplyTableHits(GetMountState(handle), fuse_req_ctx(handle)->pid);
   Request request(handle);
   const auto operation = request.mount().busy_poll_policy.StartOperation();
   Runtime& runtime = request.mount().runtime;

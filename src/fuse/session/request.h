@@ -50,6 +50,7 @@ class Request final : public CallingThread {
   template <typename Function, typename... Arguments>
   bool Reply(Function function, Arguments... arguments) {
     if (handle_ == nullptr) return false;
+    UpdateTableCaller(mount_, thread(), caller_);
     if (threaded_reply_data_ && mount_.session.reply_writers().is_busy())
       mount_.session.AllowThreadedNextReply(*std::move(threaded_reply_data_));
     return function(std::exchange(handle_, nullptr), arguments...) == 0;

@@ -1,8 +1,8 @@
 #include "fuse/session/request_dispatcher.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <linux/fuse.h>
 
-#include <cstdlib>
 #include <cstring>
 
 #include "fuse/caller/caller.h"
@@ -13,7 +13,6 @@ namespace {
 
 // The event loop handles its other input and sends its output after this many requests.
 constexpr int kMaxStartCountPerIteration = 32;
-constexpr int kMaxReceiveCountPerIteration = 256;
 // A read or a write costs one more unit of RequestQueue for this many bytes.
 constexpr uint32_t kBytesPerCostUnit = 256 * kKiB;
 
@@ -67,18 +66,17 @@ std::optional<uint32_t> GetThreadRank(const fuse_in_header& header) {
 
 }  // namespace
 
-RequestDispatcher::~RequestDispatcher() { std::free(buffer_); }
-
-Task<Status> RequestDispatcher::ServeRequests(fuse_session* session) {
+Task<Status> RequestDispatcher::ServeRequests(fuse_session* session, KernelNode root) {
   session_ = session;
-  const auto watcher = runtime_.WatchDescriptor(fuse_session_fd(session_));
+  reader_.emplace(runtime_, fuse_session_fd(session_), root, responder_);
+  const absl::Cleanup stop_watching = [this] { reader_->StopWatching(); };
   while (true) {
     if (queue_.empty()) {
-      co_await watcher->WaitUntilReadable();
+      co_await reader_->WaitForRequests();
     } else {
       const Duration timeout = queue_.has_ready_flow() ? 0s : RequestQueue::kCostTimeout;
       co_await RunUntil(runtime_.WaitUntil(flow_became_ready_, runtime_.GetDeadline(timeout)),
-                        watcher->WaitUntilReadable());
+                        reader_->WaitForRequests());
     }
     // Callers that are answered at once send their next requests, which then share the output.
     for (int count = 0; count < kMaxStartCountPerIteration; ++count) {
@@ -104,17 +102,20 @@ Bytes RequestDispatcher::ShareRequestData(std::string_view data) const {
   return starting_message_.Slice(data.data() - starting_message_.data(), data.size());
 }
 
+Task<> RequestDispatcher::StopReceiverThreads() {
+  if (reader_) co_await reader_->StopThreads();
+}
+
 Status RequestDispatcher::ReceiveRequests() {
+  DeviceReader::Batch batch = reader_->ReceiveRequests();
   const TimePoint now = runtime_.GetTime();
-  for (int count = 0; count < kMaxReceiveCountPerIteration; ++count) {
-    fuse_buf buffer{.mem = buffer_};
-    const int size = fuse_session_receive_buf(session_, &buffer);
-    buffer_ = buffer.mem;
-    if (fuse_session_exited(session_) != 0 || size == -EAGAIN || size == -EINTR) break;
-    if (size < 0) return MakeSystemError(-size, "read /dev/fuse");
-    RouteRequest(Bytes::Copy({static_cast<char*>(buffer.mem), static_cast<size_t>(size)}), now);
+  for (Bytes& message : batch.messages) RouteRequest(std::move(message), now);
+  if (batch.error_number == ENODEV) {
+    fuse_session_exit(session_);
+  } else if (batch.error_number != 0) {
+    return MakeSystemError(batch.error_number, "read /dev/fuse");
   }
-  if (batch_handler_) batch_handler_();
+  if (batch_handler_) batch_handler_(batch.has_table_hits);
   return {};
 }
 

@@ -5,6 +5,7 @@
 #include "base/generational_map.h"
 #include "base/ids.h"
 #include "base/result.h"
+#include "fuse/session/device_reader.h"
 #include "fuse/session/request_queue.h"
 #include "runtime/system_runtime.h"
 
@@ -20,15 +21,19 @@ class RequestDispatcher {
  public:
   // The requests on a directory for which `is_contended` holds are a flow of their own, without a
   // limit, because their threads may hold its lock. If it is null, no request is queued.
-  RequestDispatcher(SystemRuntime& runtime, std::function<bool(InodeId)> is_contended)
-      : runtime_(runtime), is_contended_(std::move(is_contended)) {}
-
-  ~RequestDispatcher();
+  RequestDispatcher(SystemRuntime& runtime, std::function<bool(InodeId)> is_contended,
+                    TableResponder* responder = nullptr)
+      : runtime_(runtime), is_contended_(std::move(is_contended)), responder_(responder) {}
 
   // `handler` runs between the receipt of requests and the start of the queued ones.
-  void SetBatchHandler(std::function<void()> handler) { batch_handler_ = std::move(handler); }
+  // Its argument tells whether the event loop has answered requests from the ReplyTable.
+  void SetBatchHandler(std::function<void(bool)> handler) { batch_handler_ = std::move(handler); }
   // Runs until the file system is unmounted.
-  Task<Status> ServeRequests(fuse_session* session);
+  Task<Status> ServeRequests(fuse_session* session, KernelNode root);
+  // Call before the session is destroyed, while it still serves requests.
+  Task<> StopReceiverThreads();
+  // Returns whether there are requests that ReceiveRequests has yet to get.
+  bool HasUnreadRequests() { return reader_ && reader_->HasUnreadRequests(); }
   // Reads the kernel's queue. Call only during ServeRequests, and not from one of its handlers.
   Status ReceiveRequests();
   void RecordReply(uint64_t request_id);
@@ -45,9 +50,10 @@ class RequestDispatcher {
 
   SystemRuntime& runtime_;
   std::function<bool(InodeId)> is_contended_;
-  std::function<void()> batch_handler_;
+  TableResponder* responder_;
+  std::function<void(bool)> batch_handler_;
   fuse_session* session_ = nullptr;
-  void* buffer_ = nullptr;  // libfuse allocates it.
+  std::optional<DeviceReader> reader_;
   RequestQueue queue_;
   Condition flow_became_ready_;
   Bytes starting_message_;

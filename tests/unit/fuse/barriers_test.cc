@@ -67,7 +67,8 @@ class BarrierTest : public CallerTest {
   bool has_queued_requests_ = false;
   bool is_walk_answered_ = false;
   bool is_change_answered_ = false;
-  RenameBarrier rename_barrier_{callers_, [this] { return has_queued_requests_; }};
+  RenameBarrier rename_barrier_{callers_, [this] { return has_queued_requests_; },
+                                [](KernelNode) {}};
   CreateBarrier create_barrier_{callers_, rename_barrier_};
   TaskScope tasks_;
 };
@@ -86,6 +87,18 @@ TEST_F(RenameBarrierTest, RenameWaitsUntilAWalkHasAppliedItsLookupOfTheOldName) 
   SetState(kWalker, kRunning);
   EXPECT_FALSE(is_change_answered_) << "the walk has yet to apply ENOENT";
   SetState(kWalker, kSleeping);
+  EXPECT_TRUE(is_change_answered_);
+}
+
+TEST_F(RenameBarrierTest, RenameWaitsForABlockedWalkWhoseReplyFromTheTableIsUnsent) {
+  std::atomic<uint32_t> unsent_reply_count = 1;
+  const std::shared_ptr<ThreadRecord> walker = callers_.threads.GetRecord(kWalker);
+  walker->unsent_reply_count = &unsent_reply_count;
+  rename_barrier_.RecordStep(walker, {kParent.id, "old"}, callers_.runtime.GetTime());
+  StartRename();
+  EXPECT_FALSE(is_change_answered_);
+  unsent_reply_count = 0;
+  simulator_.RunFor(10ms);
   EXPECT_TRUE(is_change_answered_);
 }
 

@@ -1,0 +1,55 @@
+# Answering repeated requests without their handlers
+
+## Problem
+
+No reply has a timeout, so each path component costs a `GETATTR` and a `LOOKUP`, and for a caller that is not the owner a
+`GETXATTR`. A file of the main job took about 150 requests, all on the event loop: through libfuse, about 15 coroutine frames, several
+copies of a protobuf message and nine mechanisms of the mount. For a directory whose times are not granted, each `stat` also
+cost a round trip to a worker thread, which read the caller's path.
+
+## Options
+
+| Design | Why not, or why |
+| --- | --- |
+| A synchronous handler on the event loop | Needs no copy of any state, but leaves two system calls per request on the saturated thread |
+| Receiver threads that take a lock on the whole client | The loop is busy most of the time under the main job, so each hit would wait for it |
+| A table, and a log of hits that the loop replays | The loop pays for each hit, and the log needs a bound |
+| **A table, and one accumulated record per calling thread** | The loop pays once per request that it handles itself |
+
+The first two were rejected from profiles and not built.
+
+## Rule
+
+A row is a copy of a reply that a handler has just sent. So all that the handler records about the inode is already recorded,
+and repeating it would change nothing. Each input of that reply ends the row where the input changes:
+
+| Input | Where the row ends |
+| --- | --- |
+| A file's cached state | Any new reference to its `CachedInode`. It is exported only while there is none, so no caller can forget this |
+| A directory's attributes, grants, entries and locked names | `CachedInode::InvalidateExport`, from the six methods that can change them. A revocation passes there before its release is queued |
+| The lease and the writer's confirmation | One expiry per shard, which each hit compares with the clock. The first miss renews it, and keeps the session from idling |
+| The barrier epoch | Passed at the export. Epochs only increase, and a higher barrier ends the row |
+| An eviction | Ends all rows before the client confirms it |
+| The kernel's cached size | `KernelSizes::AcquireNode`. An open file has no row |
+| The node of a location, and lookup counts | `DirectoryNodes::SetNodeAt`; `ForgetLookups` ends the row and then adds the table's count |
+| Rename and create barriers | They hold the directory's row, and then collect all threads' last steps |
+| A restarted, deferred or admitted call | Each reply of a handler enables or disables its thread |
+| The bounded maps of reported attributes and sizes | All rows end before such a map drops a generation |
+
+The lock fence concerns only opens and changes, and the activity counters only calls to shards, so a hit involves neither.
+`ExportTest` checks the first two rows after every event of a simulation.
+
+The barriers conclude from `/proc` that a blocked thread has its reply. That is false between a hit and its write, so the table
+counts each thread's unsent replies.
+
+A missing name is answered only after `/proc` has shown that the call creates no file. The handler used to skip that read for
+a thread that was alone in its directory, and to record a possible create instead. That would have held the directory's row after
+each miss.
+
+## Receiver threads
+
+A request wakes every epoll waiter of `/dev/fuse`, and also one blocked reader. So either the loop waits for the device or a
+thread does, never both. Reads are serialized, which keeps the order of a `RELEASE` and the next `OPEN`.
+
+Only a receiver thread reads the path of a `stat`, because that can wait for a page fault. The loop reads the device again if the
+threads have made no progress for 20 ms.

@@ -1,0 +1,83 @@
+#include "fuse/cache/table_responder.h"
+
+#include <thread>
+
+#include "base/metrics.h"
+#include "fuse/caller/path_calls.h"
+
+namespace epochfs::fuse {
+namespace {
+
+// The caller blocks within microseconds of its request, unless it waits for a core.
+constexpr int kMaxSystemCallReadCount = 8;
+// The counter is shared by all threads, so each adds its hits in batches.
+constexpr uint32_t kHitCountPerIncrement = 64;
+
+const Counter kHitCount("epochfs_mount_table_replies_total",
+                        "Requests of the kernel that were answered from the reply table.");
+
+// The clock of SystemRuntime::GetTime.
+TimePoint ReadLeaseClock() {
+  timespec time{};
+  clock_gettime(CLOCK_BOOTTIME, &time);
+  return TimePoint(std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec));
+}
+
+template <typename Struct>
+Struct ConsumeStruct(std::string_view& message) {
+  Struct result{};
+  message.remove_prefix(message.copy(reinterpret_cast<char*>(&result), sizeof(result)));
+  return result;
+}
+
+void CountHit() {
+  thread_local uint32_t hit_count = 0;
+  if (++hit_count % kHitCountPerIncrement == 0) kHitCount.Increment(kHitCountPerIncrement);
+}
+
+}  // namespace
+
+bool TableResponder::IsQuery(const fuse_in_header& header) {
+  return header.opcode == FUSE_GETATTR || header.opcode == FUSE_LOOKUP ||
+         header.opcode == FUSE_GETXATTR || header.opcode == FUSE_LISTXATTR;
+}
+
+bool TableResponder::FindReply(std::string_view message, bool may_block, TableReply& reply) const {
+  const auto header = ConsumeStruct<fuse_in_header>(message);
+  ReplyTable::Query query{.header = header, .time = ReadLeaseClock()};
+  if (header.opcode == FUSE_GETATTR) {
+    if (ConsumeStruct<fuse_getattr_in>(message).getattr_flags != 0) return false;
+  } else if (header.opcode != FUSE_LOOKUP) {
+    query.buffer_size = ConsumeStruct<fuse_getxattr_in>(message).size;
+  }
+  query.name = message.substr(0, message.find('\0'));
+  ReplyTable::Outcome outcome = table_.FindReply(query, reply);
+  if (outcome == ReplyTable::Outcome::kNeedsSystemCall) {
+    const auto thread_id = static_cast<pid_t>(header.pid);
+    const std::optional<SystemCall> call = ReadSystemCall(thread_id, may_block);
+    if (!call) return false;
+    query.is_permission_check = IsPermissionCheck(*call);
+    query.creates_no_file = !MayCreateFile(*call);
+    std::string path;
+    if (header.opcode == FUSE_GETATTR && may_block && IsStatByPath(*call)) {
+      path = ReadAbsolutePath(inspector_, thread_id, *call);
+      const std::string& prefix = mount_point_.native();
+      if (path.starts_with(prefix) && path[prefix.size()] == '/')
+        query.stat_path = std::string_view(path).substr(prefix.size() + 1);
+    }
+    outcome = table_.FindReply(query, reply);
+  }
+  if (outcome != ReplyTable::Outcome::kHit) return false;
+  CountHit();
+  return true;
+}
+
+std::optional<SystemCall> TableResponder::ReadSystemCall(pid_t thread_id, bool may_block) const {
+  for (int count = 0; count < kMaxSystemCallReadCount; ++count) {
+    if (auto call = inspector_.ReadSystemCall(thread_id, InodeId{})) return call;
+    if (may_block) std::this_thread::yield();
+  }
+  return std::nullopt;
+}
+
+}  // namespace epochfs::fuse

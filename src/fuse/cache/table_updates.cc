@@ -1,0 +1,113 @@
+#include "fuse/cache/table_updates.h"
+
+#include "fuse/mount_state.h"
+
+namespace epochfs::fuse {
+namespace {
+
+constexpr size_t kMaxCallerCount = 16384;
+
+// The handlers answer these names by the caller, or without a grant.
+bool IsReservedName(std::string_view name) {
+  return name.starts_with(".epochfs-") || name == ".snapshots";
+}
+
+bool MayHaveFileRow(MountState& mount, KernelNode node, const pb::Attributes& attributes) {
+  return S_ISREG(attributes.mode()) && node.alias_index() == 0 &&
+         mount.file_nodes.GetNode(node.inode()).id == node.id && mount.kernel_sizes.IsIdle(node);
+}
+
+bool MayHaveDirectoryRow(MountState& mount, KernelNode node, const pb::Attributes& attributes) {
+  return mount.directory_nodes.IsDirectory(node.inode()) &&
+         !mount.directory_nodes.FindOutdatedParent(node, InodeId{attributes.parent()});
+}
+
+// Has the effect of the handlers of those requests.
+void ApplyHits(MountState& mount, pid_t thread_id, const ReplyTable::Hits& hits) {
+  const std::shared_ptr<ThreadRecord> thread = mount.callers.threads.GetRecord(thread_id);
+  const LookupHistory::Lookup& lookup = hits.last_lookup;
+  thread->unsent_reply_count = &mount.reply_table.GetUnsentReplyCount(thread_id);
+  thread->AddRequests(hits.step_count);
+  if (hits.step_node_id != 0) {
+    mount.rename_barrier.RecordStep(
+        thread, {hits.step_node_id, hits.is_step_lookup ? lookup.name : ""}, hits.step_time);
+  }
+  thread->AddRequests(hits.count - hits.step_count);
+  if (hits.trace != ReplyTable::Hits::Trace::kUnchanged) thread->trace = {};
+  if (hits.trace == ReplyTable::Hits::Trace::kLastLookup)
+    thread->trace.lookup_history = LookupHistory(lookup);
+  if (!hits.has_lookup) return;
+  thread->has_looked_up_destination = false;
+  thread->found_file = lookup.node_id;
+  const bool is_directory = lookup.inode != InodeId{} && lookup.node_id == 0;
+  thread->found_directory_name = is_directory ? lookup.name : "";
+  if (hits.has_non_directory_lookup)
+    thread->has_found_symlink = thread->may_have_followed_symlink = false;
+}
+
+void ApplyAllHits(MountState& mount) {
+  mount.reply_table.TakeAllHits(std::bind_front(ApplyHits, std::ref(mount)));
+}
+
+}  // namespace
+
+bool PublishAttributes(MountState& mount, KernelNode node, const pb::Attributes& attributes) {
+  const bool is_directory = S_ISDIR(attributes.mode());
+  if (!(is_directory ? MayHaveDirectoryRow : MayHaveFileRow)(mount, node, attributes) ||
+      mount.kernel_link_counts.MayDelayReply(attributes)) {
+    return false;
+  }
+  std::optional<ExportedAttributes> exported = mount.client.ExportAttributes(node.inode());
+  // The handler may have waited since it read `attributes`.
+  if (!exported || exported->attributes.version() != attributes.version() ||
+      exported->attributes.link_count() == 0 ||
+      (is_directory ? exported->attributes.parent() != attributes.parent()
+                    : exported->attributes.size() != attributes.size())) {
+    return false;
+  }
+  const bool is_held = is_directory && (mount.directory_gate.IsContended(node.inode()) ||
+                                        mount.create_barrier.MayDelayReply(node));
+  mount.reply_table.StoreAttributes(node, *std::move(exported), is_held,
+                                    mount.kernel_acls.MayBeCached(node));
+  return true;
+}
+
+void PublishEntry(MountState& mount, KernelNode parent, const std::string& name, KernelNode node) {
+  const bool is_directory = mount.directory_nodes.IsDirectory(node.inode());
+  if (IsReservedName(name) || mount.directory_nodes.HasSeveralNodes(node.inode()) ||
+      (node.id != 0 && mount.directory_nodes.FindNode({parent.id, name}).value_or(0).id !=
+                           (is_directory ? node.id : 0))) {
+    return;
+  }
+  const std::optional<ExportedEntry> entry = mount.client.ExportEntry(parent.inode(), name);
+  if (entry && entry->inode == node.inode())
+    mount.reply_table.StoreEntry(parent, name, node, entry->lease);
+}
+
+void ApplyTableHits(MountState& mount, pid_t thread_id) {
+  if (mount.reply_table.caller_count() >= kMaxCallerCount) {
+    ApplyAllHits(mount);
+    mount.reply_table.RemoveIdleCallers();
+  }
+  mount.reply_table.TakeHits(thread_id, std::bind_front(ApplyHits, std::ref(mount)));
+}
+
+void UpdateTableCaller(MountState& mount, const ThreadRecord& thread, const Credentials& caller) {
+  if (thread.thread_id() == 0) return;
+  if (thread.NeedsHandler(mount.callers.inspector.ReadClock())) {
+    mount.reply_table.DisableCaller(thread.thread_id());
+    return;
+  }
+  mount.reply_table.EnableCaller(
+      thread.thread_id(), caller,
+      {.follows_lookup = thread.trace.lookup_history.last().parent_node_id != 0,
+       .may_have_followed_symlink = thread.may_have_followed_symlink,
+       .found_directory_name = thread.found_directory_name});
+}
+
+void HoldWalks(MountState& mount, KernelNode directory) {
+  mount.reply_table.HoldDirectory(directory.inode());
+  ApplyAllHits(mount);
+}
+
+}  // namespace epochfs::fuse

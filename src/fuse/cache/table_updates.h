@@ -1,0 +1,25 @@
+// Keeps the ReplyTable and the rest of the mount consistent. For the event loop.
+#pragma once
+
+#include <string>
+
+#include "fuse/caller/thread_record.h"
+
+namespace epochfs::fuse {
+
+struct MountState;
+
+// Call directly before the reply to a getattr or a lookup, after everything that it records. They
+// store a row if a repeated request would get the same reply. The first returns whether it has.
+bool PublishAttributes(MountState& mount, KernelNode node, const pb::Attributes& attributes);
+// `node` is 0 for a missing name.
+void PublishEntry(MountState& mount, KernelNode parent, const std::string& name, KernelNode node);
+
+// Call at the start of each handler. Brings the record of its thread up to date.
+void ApplyTableHits(MountState& mount, pid_t thread_id);
+// Call directly before each reply of a handler.
+void UpdateTableCaller(MountState& mount, const ThreadRecord& thread, const Credentials& caller);
+// See RenameBarrier.
+void HoldWalks(MountState& mount, KernelNode directory);
+
+}  // namespace epochfs::fuse

@@ -1,0 +1,233 @@
+#include "fuse/session/device_reader.h"
+
+#include <poll.h>
+#include <pthread.h>
+#include <sched.h>
+#include <unistd.h>
+
+#include <algorithm>
+
+namespace epochfs::fuse {
+namespace {
+
+using Clock = std::chrono::steady_clock;
+
+// The event loop handles its other input after this many requests.
+constexpr int kMaxReadCountPerBatch = 256;
+constexpr int kMaxHitCountPerBatch = 32;
+// A mount is busy for kBusyDuration once the caller of its queries has changed kWindowChangeCount
+// times within kWindowDuration.
+constexpr uint32_t kWindowChangeCount = 64;
+constexpr Duration kWindowDuration = 4ms;
+constexpr Duration kBusyDuration = 20ms;
+// A thread activates another one after this many requests without an empty queue.
+constexpr int kBacklogReadCount = 32;
+constexpr int kMaxThreadCount = 12;
+constexpr int kCoreCountPerThread = 4;
+constexpr int kPollTimeoutMs = 5;
+constexpr Duration kProgressCheckInterval = 20ms;
+
+// libfuse's limit for the data of a write, and a page for its headers.
+size_t GetBufferSize() { return size_t{257} * getpagesize(); }
+
+uint32_t GetMaxThreadCount() {
+  cpu_set_t cores{};
+  sched_getaffinity(0, sizeof(cores), &cores);
+  return std::clamp(CPU_COUNT(&cores) / kCoreCountPerThread, 1, kMaxThreadCount);
+}
+
+bool WaitUntilReadable(int device, int timeout_ms) {
+  pollfd event{.fd = device, .events = POLLIN};
+  return poll(&event, 1, timeout_ms) < 0 || (event.revents & POLLIN) != 0;
+}
+
+void TranslateRoot(fuse_in_header& header, KernelNode root) {
+  const auto translate = [&](uint64_t& node_id) {
+    if (node_id == FUSE_ROOT_ID) node_id = root.id;
+  };
+  translate(header.nodeid);
+  if (header.opcode == FUSE_RENAME || header.opcode == FUSE_RENAME2)
+    translate(reinterpret_cast<fuse_rename_in*>(&header + 1)->newdir);
+}
+
+}  // namespace
+
+DeviceReader::DeviceReader(SystemRuntime& runtime, int device, KernelNode root,
+                           TableResponder* responder)
+    : runtime_(runtime),
+      device_(device),
+      root_(root),
+      responder_(responder),
+      max_thread_count_(GetMaxThreadCount()),
+      buffer_(GetBufferSize()) {}
+
+DeviceReader::~DeviceReader() {
+  is_stopped_ = true;
+  activations_.release(std::ssize(threads_));
+}
+
+Task<> DeviceReader::WaitForRequests() {
+  // A thread queues its requests before it becomes inactive.
+  const bool has_active_thread = active_thread_count_ > 0;
+  if (HasQueuedRequests()) {
+    co_await runtime_.Sleep(0s);  // The event loop first handles its other input.
+    co_return;
+  }
+  if (has_active_thread && !progress_timer_.is_armed()) {
+    runtime_.StartTimer(progress_timer_, runtime_.GetDeadline(kProgressCheckInterval),
+                        [this] { CheckThreadProgress(); });
+  }
+  if (has_active_thread && !are_threads_stalled_) {
+    watcher_.reset();
+    co_await wake_up_->Wait();
+    co_return;
+  }
+  if (!watcher_) watcher_ = runtime_.WatchDescriptor(device_);
+  if (!has_active_thread) {
+    co_await watcher_->WaitUntilReadable();
+  } else {
+    const auto wait_for_threads = [this]() -> Task<> { co_await wake_up_->Wait(); };
+    co_await RunUntil(watcher_->WaitUntilReadable(), wait_for_threads());
+  }
+}
+
+// A thread can be blocked on a caller's page, whose fault may need further requests.
+void DeviceReader::CheckThreadProgress() {
+  const uint64_t read_count = thread_read_count_;
+  are_threads_stalled_ = std::exchange(checked_read_count_, read_count) == read_count;
+  wake_up_->NotifyAll();
+}
+
+DeviceReader::Batch DeviceReader::ReceiveRequests() {
+  Batch batch;
+  if (active_thread_count_ == 0 || are_threads_stalled_) {
+    int hit_count = 0;
+    for (int count = 0; count < kMaxReadCountPerBatch && hit_count < kMaxHitCountPerBatch;
+         ++count) {
+      const ReadResult result = ReadRequest(buffer_, /*is_event_loop=*/true);
+      if (result == ReadResult::kNoRequest) break;
+      if (result == ReadResult::kAnswered) ++hit_count;
+    }
+    batch.has_table_hits = hit_count > 0;
+    if (hit_count > 0 && active_thread_count_ == 0 && Clock::now() < busy_end_time_.load()) {
+      are_threads_stalled_ = false;
+      ActivateThread();
+    }
+  }
+  batch.error_number = error_number_;
+  const absl::MutexLock lock(&queue_mutex_);
+  batch.messages.swap(queue_);
+  return batch;
+}
+
+// The checks follow the path of a request.
+bool DeviceReader::HasUnreadRequests() {
+  if (WaitUntilReadable(device_, /*timeout_ms=*/0)) return true;
+  const absl::MutexLock read_lock(&read_mutex_);
+  return held_query_count_ > 0 || HasQueuedRequests();
+}
+
+bool DeviceReader::HasQueuedRequests() {
+  const absl::MutexLock lock(&queue_mutex_);
+  return !queue_.empty();
+}
+
+Task<> DeviceReader::StopThreads() {
+  is_stopped_ = true;
+  while (active_thread_count_ > 0) co_await runtime_.Sleep(1ms);
+}
+
+DeviceReader::ReadResult DeviceReader::ReadRequest(const MutableBytes& buffer, bool is_event_loop) {
+  absl::ReleasableMutexLock lock(&read_mutex_);
+  ssize_t size = 0;
+  do {  // ENOENT is for a request that an interrupt has ended.
+    size = read(device_, buffer.data(), buffer.size());
+  } while (size < 0 && (errno == EINTR || errno == ENOENT));
+  if (size < 0) {
+    if (errno != EAGAIN) error_number_ = errno;
+    return ReadResult::kNoRequest;
+  }
+  auto& header = *reinterpret_cast<fuse_in_header*>(buffer.data());
+  TranslateRoot(header, root_);
+  const std::string_view message(buffer.data(), size);
+  if (!is_event_loop) thread_read_count_.fetch_add(1, std::memory_order_relaxed);
+  bool should_wake_event_loop = false;
+  if (responder_ == nullptr || !TableResponder::IsQuery(header)) {
+    should_wake_event_loop = QueueRequest(message);
+    lock.Release();
+  } else {
+    RecordQuery(static_cast<pid_t>(header.pid));
+    ++held_query_count_;
+    lock.Release();
+    TableReply reply;
+    const bool is_hit = responder_->FindReply(message, /*may_block=*/!is_event_loop, reply);
+    should_wake_event_loop = !is_hit && QueueRequest(message);
+    --held_query_count_;
+    if (is_hit) {
+      std::ignore = write(device_, &reply, reply.header.len);  // Fails after the connection's end.
+      return ReadResult::kAnswered;
+    }
+  }
+  if (should_wake_event_loop && !is_event_loop) WakeEventLoop();
+  return ReadResult::kQueued;
+}
+
+bool DeviceReader::QueueRequest(std::string_view message) {
+  Bytes copy = Bytes::Copy(message);
+  const absl::MutexLock lock(&queue_mutex_);
+  queue_.push_back(std::move(copy));
+  return queue_.size() == 1;
+}
+
+void DeviceReader::RecordQuery(pid_t thread_id) {
+  if (std::exchange(last_thread_id_, thread_id) == thread_id ||
+      ++caller_change_count_ < kWindowChangeCount) {
+    return;
+  }
+  caller_change_count_ = 0;
+  const Clock::time_point now = Clock::now();
+  if (now - std::exchange(window_start_time_, now) <= kWindowDuration)
+    busy_end_time_ = now + kBusyDuration;
+}
+
+void DeviceReader::WakeEventLoop() {
+  runtime_.Post([wake_up = wake_up_] { wake_up->NotifyAll(); });
+}
+
+void DeviceReader::ActivateThread() {
+  if (active_thread_count_ >= max_thread_count_) return;
+  const absl::MutexLock lock(&threads_mutex_);
+  if (is_stopped_ || active_thread_count_ >= max_thread_count_) return;
+  if (++active_thread_count_ > threads_.size()) threads_.emplace_back([this] { RunThread(); });
+  activations_.release();
+}
+
+void DeviceReader::RunThread() {
+  pthread_setname_np(pthread_self(), "epochfs-receive");
+  const MutableBytes buffer(GetBufferSize());
+  while (true) {
+    activations_.acquire();
+    if (is_stopped_ && active_thread_count_ == 0) return;
+    ReadWhileActive(buffer);
+  }
+}
+
+void DeviceReader::ReadWhileActive(const MutableBytes& buffer) {
+  for (int read_count = 1; !is_stopped_ && error_number_ == 0; ++read_count) {
+    if (ReadRequest(buffer, /*is_event_loop=*/false) != ReadResult::kNoRequest) {
+      if (read_count % kBacklogReadCount == 0 && Clock::now() < busy_end_time_.load())
+        ActivateThread();
+      continue;
+    }
+    read_count = 0;
+    uint32_t thread_count = active_thread_count_;
+    if (thread_count > 1 &&
+        active_thread_count_.compare_exchange_strong(thread_count, thread_count - 1))
+      return;
+    if (Clock::now() >= busy_end_time_.load()) break;
+    WaitUntilReadable(device_, kPollTimeoutMs);
+  }
+  if (--active_thread_count_ == 0) WakeEventLoop();
+}
+
+}  // namespace epochfs::fuse
