@@ -20,6 +20,8 @@ namespace {
 // The share of the memory budget for the buffers of reads, and for those of copies.
 constexpr uint64_t kBufferDivisor = 8;
 constexpr int kMaxIndexAttemptCount = 2;
+// Their file uses the part of the quota that SpaceLimits leaves for fixed files.
+constexpr uint64_t kMinQuotaForCommitCopies = 64 * kMiB;
 constexpr Duration kEpochPersistInterval = 30s;
 
 const Gauge kUsedBytes("epochfs_storage_used_bytes", "Space of the live records, with overhead.");
@@ -332,8 +334,13 @@ class NodeInstance {
   // Without space on the disk, a later call stores it.
   Task<Status> PersistFeatureLevel() {
     const ClusterMap& map = follower_.map();
-    if (map.feature_level() <= disk_identity_.feature_level() || !HasHistoryOfMap()) co_return {};
-    const Status status = co_await disk_identity_.RecordFeatureLevel(map.feature_level());
+    if (!HasHistoryOfMap()) co_return {};
+    Status status;
+    if (map.feature_level() > disk_identity_.feature_level())
+      status = co_await disk_identity_.RecordFeatureLevel(map.feature_level());
+    if (status && disk_identity_.feature_level() >= FeatureLevel::kLevel2 &&
+        options_.quota_bytes >= kMinQuotaForCommitCopies)
+      status = co_await store_.EnableCommitCopies();
     co_return HasErrorCode(status, ErrorCode::kNoSpace) ? Status{} : status;
   }
 

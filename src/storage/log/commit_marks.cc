@@ -3,17 +3,12 @@
 #include <algorithm>
 
 #include "storage/bad_sectors.h"
+#include "storage/log/container_set.h"
 
 namespace epochfs {
 namespace {
 
 constexpr size_t kFileSize = kLogCount * CommitMarks::kSlotsPerLog * kDiskBlockSize;
-
-MutableBytes AllocateZeroedBlocks(size_t size) {
-  MutableBytes blocks(size, kDiskBlockSize);
-  std::fill_n(blocks.data(), size, 0);
-  return blocks;
-}
 
 }  // namespace
 

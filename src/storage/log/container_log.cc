@@ -5,6 +5,7 @@
 #include <cstring>
 
 #include "base/metrics.h"
+#include "runtime/for_each.h"
 
 namespace epochfs {
 namespace {
@@ -41,10 +42,12 @@ Task<Status> WaitForCommit(CommitPtr commit) {
 }
 
 ContainerLog::ContainerLog(Runtime& runtime, ContainerSet& containers, CommitMarks& marks,
-                           RangeCache& cache, Lsn& next_lsn, LogKind kind, CommitCallback on_commit)
+                           CommitCopies& copies, RangeCache& cache, Lsn& next_lsn, LogKind kind,
+                           CommitCallback on_commit)
     : runtime_(runtime),
       containers_(containers),
       marks_(marks),
+      copies_(copies),
       cache_(cache),
       next_lsn_(next_lsn),
       kind_(kind),
@@ -106,7 +109,8 @@ void ContainerLog::OpenBatch() {
 }
 
 void ContainerLog::CloseBatch() {
-  AppendBytes({kPadding.data(), RoundUpToBlock(offset_) - offset_});
+  batches_.back().padding_size = RoundUpToBlock(offset_) - offset_;
+  AppendBytes({kPadding.data(), batches_.back().padding_size});
   AddPageToBatch();
   is_batch_open_ = false;
 }
@@ -205,21 +209,41 @@ Task<> ContainerLog::WriteBatch(Batch& batch) {
   if (batch.is_extension && kind_ == LogKind::kJournal)
     runtime_.ReachTracePoint("storage.journal_file_extended");
   const TimePoint start_time = runtime_.GetTime();
-  Status status =
-      co_await containers_.WriteAndSync(*batch.container, batch.offset, std::move(batch.pages));
-  batch.is_synced = status.has_value();
-  if (batch.is_synced && batch.record_end_index > 0) {
-    changed_.NotifyAll();
-    status = co_await WriteCommitMark(batch);
-  }
-  batch.status = std::move(status);
+  batch.status = co_await (ShouldCopy(batch) ? WriteWithCopy(batch) : WriteWithMark(batch));
   changed_.NotifyAll();
   if (!*batch.status) co_return;
   kCommitLatency.Observe(runtime_.GetTime() - start_time);
   kWrittenBytes.Increment(batch.size);
 }
 
-Task<Status> ContainerLog::WriteCommitMark(const Batch& batch) {
+Task<Status> ContainerLog::WriteToContainer(Batch& batch) {
+  CO_RETURN_IF_ERROR(
+      co_await containers_.WriteAndSync(*batch.container, batch.offset, std::move(batch.pages)));
+  batch.is_synced = true;
+  changed_.NotifyAll();
+  co_return {};
+}
+
+// A copy proves that its container exists, and the replay must need no space to restore it.
+bool ContainerLog::ShouldCopy(const Batch& batch) const {
+  return batch.record_end_index > 0 && batch.offset > 0 &&
+         batch.offset + batch.size <= batch.container->allocated_size &&
+         copies_.Accepts(kind_, batch.size - batch.padding_size);
+}
+
+Task<Status> ContainerLog::WriteWithCopy(Batch& batch) {
+  runtime_.ReachTracePoint("storage.commit_copied");
+  std::vector<Task<Status>> writes;
+  writes.push_back(WriteToContainer(batch));
+  writes.push_back(copies_.WriteCopy(batch.container->header, batch.offset,
+                                     batch.synced_entry_count, batch.pages,
+                                     batch.size - batch.padding_size));
+  return WaitForAllToSucceed(std::move(writes));
+}
+
+Task<Status> ContainerLog::WriteWithMark(Batch& batch) {
+  CO_RETURN_IF_ERROR(co_await WriteToContainer(batch));
+  if (batch.record_end_index == 0) co_return {};
   // The mark also covers the earlier commits, whose writes may overlap this one.
   while (batches_.front().commit_index + CountSyncedBatches() <= batch.commit_index) {
     if (const auto& failure = batches_[CountSyncedBatches()].status) co_return *failure;

@@ -5,7 +5,7 @@
 #include <memory>
 #include <optional>
 
-#include "storage/log/commit_marks.h"
+#include "storage/log/commit_copies.h"
 #include "storage/log/container_set.h"
 #include "storage/log/range_cache.h"
 #include "storage/log/small_commit_detector.h"
@@ -28,7 +28,8 @@ Task<Status> WaitForCommit(CommitPtr commit);
 // A write takes everything that was queued meanwhile. One is in flight at a time, or a few in the
 // journal log, and they finish in order. Only those can be torn. A failed write also fails every
 // later commit that is queued, and the log continues in a new container: the failed range is never
-// written or synced again. A commit with records succeeds only once CommitMarks has it.
+// written or synced again. A commit with records succeeds only once CommitMarks or
+// CommitCopies has it.
 class ContainerLog {
  public:
   struct Position {
@@ -40,8 +41,8 @@ class ContainerLog {
   using CommitCallback = std::function<void(const Commit&)>;
 
   // `next_lsn` is shared by all logs. The log adds the pages that it writes to `cache`.
-  ContainerLog(Runtime& runtime, ContainerSet& containers, CommitMarks& marks, RangeCache& cache,
-               Lsn& next_lsn, LogKind kind, CommitCallback on_commit);
+  ContainerLog(Runtime& runtime, ContainerSet& containers, CommitMarks& marks, CommitCopies& copies,
+               RangeCache& cache, Lsn& next_lsn, LogKind kind, CommitCallback on_commit);
 
   // Copies an entry into the next commit. Sets the header's nonce, index and synced_entry_count.
   Position Append(EntryHeader header, std::string_view payload);
@@ -57,12 +58,13 @@ class ContainerLog {
     CommitPtr commit;
     BytesList pages;
     uint32_t size = 0;
+    uint32_t padding_size = 0;        // Included in size.
     uint32_t synced_entry_count = 0;  // See EntryFields.
     uint32_t record_end_index = 0;    // The entry index after its last record; 0 without a record.
     bool needs_marker = false;  // It has records, or cannot prove that earlier ones are synced.
     bool is_extension = false;
     bool is_synced = false;
-    std::optional<Status> status;  // Set when its write and that of its mark have ended.
+    std::optional<Status> status;  // Set when its write and that of its mark or copy have ended.
   };
 
   void OpenBatch();
@@ -76,7 +78,10 @@ class ContainerLog {
   size_t CountSyncedBatches() const;
   bool CanStartWrite() const;
   Task<> WriteBatch(Batch& batch);
-  Task<Status> WriteCommitMark(const Batch& batch);
+  Task<Status> WriteToContainer(Batch& batch);
+  bool ShouldCopy(const Batch& batch) const;
+  Task<Status> WriteWithCopy(Batch& batch);
+  Task<Status> WriteWithMark(Batch& batch);
   void FinishBatch(const Status& status);
   void AbandonContainer(const Status& error);
   void ScheduleMarker();
@@ -85,6 +90,7 @@ class ContainerLog {
   Runtime& runtime_;
   ContainerSet& containers_;
   CommitMarks& marks_;
+  CommitCopies& copies_;
   RangeCache& cache_;
   Lsn& next_lsn_;
   LogKind kind_;

@@ -20,6 +20,12 @@ constexpr uint64_t kMaxExcessDivisor = 32;
 
 }  // namespace
 
+MutableBytes AllocateZeroedBlocks(size_t size) {
+  MutableBytes blocks(size, kDiskBlockSize);
+  std::fill_n(blocks.data(), size, 0);
+  return blocks;
+}
+
 Task<Result<size_t>> ContainerSet::Load(CatalogedFiles catalog) {
   // A row outlives its file until the next checkpoint, so no new file may get its number.
   if (!catalog.empty()) next_file_number_ = catalog.rbegin()->first + 1;
@@ -136,8 +142,7 @@ Task<> ContainerSet::RunFilePreparation(LogKind log, uint64_t size) {
 Task<Status> ContainerSet::FillWithZeros(uint64_t file_number, uint64_t size) {
   CO_ASSIGN_OR_RETURN(const auto file, co_await OpenFile(file_number, /*should_create=*/true));
   CO_RETURN_IF_ERROR(CheckDiskReserve(*file, size, LogKind::kData));
-  const MutableBytes zeros(kZeroBufferSize, kDiskBlockSize);
-  std::fill_n(zeros.data(), zeros.size(), 0);
+  const MutableBytes zeros = AllocateZeroedBlocks(kZeroBufferSize);
   for (uint64_t offset = 0; offset < size;) {
     const uint64_t write_offset = offset;
     BytesList data;
@@ -205,6 +210,14 @@ Task<Status> ContainerSet::WriteAndSync(Container& container, uint64_t offset, B
       co_await scheduler_.WriteAndSync(*file, offset, std::move(data), container.header.log));
   container.allocated_size = std::max(container.allocated_size, end_offset);
   co_return file->CheckPath();
+}
+
+Task<Status> ContainerSet::RestoreBlocks(ContainerRange range, Bytes blocks) {
+  Container& container = containers_.at(range.container_id);
+  CO_ASSIGN_OR_RETURN(const auto file,
+                      co_await OpenFile(container.file_number, /*should_create=*/false));
+  Extend(container, range.end_offset());  // The file may have been truncated.
+  co_return co_await file->WriteAndSync(range.offset, BytesList(1, blocks));
 }
 
 Status ContainerSet::CheckDiskReserve(DiskFile& file, uint64_t size, LogKind log) const {

@@ -19,6 +19,9 @@ constexpr uint64_t RoundUpToBlock(uint64_t offset) {
   return RoundDownToBlock(offset + kDiskBlockSize - 1);
 }
 
+// Returns a buffer for direct I/O.
+MutableBytes AllocateZeroedBlocks(size_t size);
+
 // The other logs would occupy a whole file with a few entries. They recycle only after the disk has
 // refused a write, because an overwrite needs no new blocks.
 constexpr bool RecyclesFiles(LogKind log) { return IsLatencyCritical(log) || HoldsFileData(log); }
@@ -91,6 +94,8 @@ class ContainerSet {
   // `offset` and the buffer sizes are multiples of kDiskBlockSize. Fails with kNoSpace
   // rather than extend the file into the disk's reserve.
   Task<Status> WriteAndSync(Container& container, uint64_t offset, BytesList data);
+  // During the recovery, writes `blocks` over `range`, which starts at a block boundary.
+  Task<Status> RestoreBlocks(ContainerRange range, Bytes blocks);
   // Returns the blocks that overlap `range`, up to the end of the file. If the container is
   // released meanwhile, they may have any content.
   Task<Result<Bytes>> ReadBlocks(ContainerRange range);

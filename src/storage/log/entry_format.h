@@ -66,9 +66,10 @@ std::optional<ContainerHeader> DecodeContainerHeader(std::string_view data);
 enum class EntryType : uint16_t {  // NOLINT(performance-enum-size): the disk format's width.
   kRecord = 1,                     // A record of a segment, or a newer copy of one.
   kDeletion = 2,                   // Deletes the records of a segment that have a lower LSN.
-  kRelease = 3,  // The container `object_id` has no live record and may be overwritten.
-  kMarker = 4,   // Starts a commit, only to prove that the previous commit was synced.
-  kSeal = 5,     // The last entry of a container.
+  kRelease = 3,     // The container `object_id` has no live record and may be overwritten.
+  kMarker = 4,      // Starts a commit, only to prove that the previous commit was synced.
+  kSeal = 5,        // The last entry of a container.
+  kCommitCopy = 6,  // Only in the file of CommitCopies.
 };
 
 struct EntryFields {

@@ -40,7 +40,7 @@ LocalStore::LocalStore(Runtime& runtime, LocalStoreOptions options)
       container_reader_(containers_, write_cache_,
                         options_.memory_budget_bytes / kReadCacheDivisor),
       segment_reader_(container_reader_, damage_),
-      writer_(runtime, containers_, commit_marks_, write_cache_, index_,
+      writer_(runtime, containers_, commit_marks_, commit_copies_, write_cache_, index_,
               [this](const Status& status) { HandleChange(status); }),
       checkpointer_(runtime, containers_, index_, writer_,
                     options_.memory_budget_bytes / kIndexDivisor),
@@ -77,9 +77,12 @@ Task<Status> LocalStore::Recover() {
       {.memory_budget_bytes = options_.memory_budget_bytes / kKeyValueStoreDivisor}));
   CO_ASSIGN_OR_RETURN(const size_t damaged_file_count,
                       co_await containers_.Load(index_.catalog().TakeLoadedFiles()));
-  CO_ASSIGN_OR_RETURN(const SyncedEntryCounts synced_counts, co_await commit_marks_.Load());
+  CO_ASSIGN_OR_RETURN(SyncedEntryCounts synced_counts, co_await commit_marks_.Load());
+  CO_ASSIGN_OR_RETURN(const std::vector<CommitCopy> copies,
+                      co_await commit_copies_.Load(synced_counts));
   CO_ASSIGN_OR_RETURN(const ReplayResult replay,
-                      co_await ReplayLogs(containers_, synced_counts, index_));
+                      co_await ReplayLogs(containers_, synced_counts, copies, index_));
+  if (replay.has_restored_commit) runtime_.ReachTracePoint("storage.commit_restored");
   if (replay.has_torn_commit) runtime_.ReachTracePoint("storage.torn_commit_dropped");
   for (const SegmentKey& key : replay.damaged_segments) damage_.AddSegment(key);
   const size_t unreadable_block_count = containers_.FinishRecovery();

@@ -31,6 +31,9 @@ class LocalStore {
   // Creates or recovers the store, and starts its background tasks. Call it first, and once.
   // Fails with kCorrupt if the index is damaged.
   Task<Status> Open();
+  // Speeds up small commits. Call it once the disk has feature level 2: an earlier release would
+  // take damage to such a commit for a torn write. Calls must not overlap.
+  Task<Status> EnableCommitCopies() { return commit_copies_.Enable(); }
   // A random number that Open replaces if the store is new or synced records may be missing.
   uint64_t disk_id() const { return index_.disk_id(); }
   // Increases with each record or deletion.
@@ -121,6 +124,7 @@ class LocalStore {
 
   ContainerSet containers_;
   CommitMarks commit_marks_{runtime_, options_.directory};
+  CommitCopies commit_copies_{runtime_, options_.directory};
   RangeCache write_cache_;
   ContainerReader container_reader_;
   SegmentIndex index_;

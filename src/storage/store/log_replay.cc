@@ -15,8 +15,9 @@ constexpr size_t kScanConcurrency = 8;
 
 class LogReplay {
  public:
-  LogReplay(ContainerSet& containers, const SyncedEntryCounts& synced_counts, SegmentIndex& index)
-      : containers_(containers), synced_counts_(synced_counts), index_(index) {
+  LogReplay(ContainerSet& containers, const SyncedEntryCounts& synced_counts,
+            std::span<const CommitCopy> copies, SegmentIndex& index)
+      : containers_(containers), synced_counts_(synced_counts), copies_(copies), index_(index) {
     result_.last_lsn = index.tail().checkpoint_lsn;
     for (const auto& [id, container] : containers.containers()) {
       newest_headers_[ToInteger(container.header.log)] = container.header;
@@ -74,6 +75,7 @@ class LogReplay {
   Task<Status> ScanContainer(const Container& container) {
     // A process that was killed may have left writes that are visible but not durable.
     CO_RETURN_IF_ERROR(co_await containers_.Sync(container));
+    CO_RETURN_IF_ERROR(co_await RestoreCommits(container.header.id));
     std::vector<ScannedEntry> entries;
     ContainerScanner scanner(containers_, container.header);
     while (true) {
@@ -94,6 +96,20 @@ class LogReplay {
       ReportLoss(id);
     }
     for (const ScannedEntry& entry : entries) AddEntry(entry);
+    co_return {};
+  }
+
+  Task<Status> RestoreCommits(ContainerId id) {
+    for (const CommitCopy& copy : copies_) {
+      if (copy.container_id != id) continue;
+      const Result<bool> was_written = co_await RestoreCommit(containers_, copy);
+      if (HasErrorCode(was_written, ErrorCode::kIo)) {
+        ReportLoss(id);  // A bad sector must not prevent the start.
+        continue;
+      }
+      CO_RETURN_IF_ERROR(was_written);
+      result_.has_restored_commit |= *was_written;
+    }
     co_return {};
   }
 
@@ -189,6 +205,7 @@ class LogReplay {
 
   ContainerSet& containers_;
   const SyncedEntryCounts& synced_counts_;
+  std::span<const CommitCopy> copies_;
   SegmentIndex& index_;
   std::array<ContainerHeader, kLogCount> newest_headers_;
   absl::flat_hash_set<ContainerId> released_ids_;
@@ -199,8 +216,9 @@ class LogReplay {
 }  // namespace
 
 Task<Result<ReplayResult>> ReplayLogs(ContainerSet& containers,
-                                      const SyncedEntryCounts& synced_counts, SegmentIndex& index) {
-  LogReplay replay(containers, synced_counts, index);
+                                      const SyncedEntryCounts& synced_counts,
+                                      std::span<const CommitCopy> copies, SegmentIndex& index) {
+  LogReplay replay(containers, synced_counts, copies, index);
   co_return co_await replay.Run();
 }
 

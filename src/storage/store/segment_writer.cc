@@ -5,11 +5,12 @@
 namespace epochfs {
 
 SegmentWriter::SegmentWriter(Runtime& runtime, ContainerSet& containers, CommitMarks& marks,
-                             RangeCache& cache, SegmentIndex& index, ChangeCallback on_change)
+                             CommitCopies& copies, RangeCache& cache, SegmentIndex& index,
+                             ChangeCallback on_change)
     : index_(index), on_change_(std::move(on_change)) {
   for (size_t log = 0; log < kLogCount; ++log) {
     logs_[log] = std::make_unique<ContainerLog>(
-        runtime, containers, marks, cache, next_lsn_, static_cast<LogKind>(log),
+        runtime, containers, marks, copies, cache, next_lsn_, static_cast<LogKind>(log),
         [this](const Commit& commit) { ApplyCommit(commit); });
   }
 }

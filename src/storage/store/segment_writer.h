@@ -19,8 +19,9 @@ class SegmentWriter {
   // Runs after each commit and each deletion.
   using ChangeCallback = std::function<void(const Status& status)>;
 
-  SegmentWriter(Runtime& runtime, ContainerSet& containers, CommitMarks& marks, RangeCache& cache,
-                SegmentIndex& index, ChangeCallback on_change);
+  SegmentWriter(Runtime& runtime, ContainerSet& containers, CommitMarks& marks,
+                CommitCopies& copies, RangeCache& cache, SegmentIndex& index,
+                ChangeCallback on_change);
   // Call it before the first change. `next_lsn` exceeds every LSN and container id on the disk.
   void SetNextLsn(Lsn next_lsn) { next_lsn_ = next_lsn; }
 

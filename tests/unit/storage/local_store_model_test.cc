@@ -135,11 +135,16 @@ class StoreModel : public StoreFixture {
   std::map<uint64_t, ModelSegment> segments_;
 };
 
-TEST(LocalStoreModelTest, KeepsAcknowledgedRecordsThroughCrashesWithinTheQuota) {
+// The parameter says whether the store has commit copies.
+class LocalStoreModelTest : public testing::TestWithParam<bool> {};
+INSTANTIATE_TEST_SUITE_P(CommitCopies, LocalStoreModelTest, testing::Bool());
+
+TEST_P(LocalStoreModelTest, KeepsAcknowledgedRecordsThroughCrashesWithinTheQuota) {
   Simulator::TracePointCounts counts;
   for (const uint64_t seed : GetTestSeeds(/*default_seed_count=*/24)) {
     StoreModel model(seed, seed % 2 == 0 ? kMinStorageQuota : 16 * kMiB,
                      seed % 3 == 0 ? 128 * kKiB : 2 * kMiB);
+    if (GetParam()) model.EnableCommitCopies();
     for (int round = 0; round < 12 && !HasFailure(); ++round) model.RunRound();
     model.DeleteEverything();
     ASSERT_FALSE(HasFailure());
@@ -150,6 +155,7 @@ TEST(LocalStoreModelTest, KeepsAcknowledgedRecordsThroughCrashesWithinTheQuota) 
         "storage.append_throttled", "storage.file_prepared"}) {
     EXPECT_GT(counts[name], 0U) << name;
   }
+  EXPECT_EQ(counts["storage.commit_copied"] > 0, GetParam());
 }
 
 }  // namespace

@@ -35,11 +35,6 @@ class LogReplayTest : public testing::Test, public StoreFixture {
     });
     return numbers;
   }
-  void RemoveFiles(const std::string& prefix) {
-    SimulatedDisk::Snapshot snapshot = disk().TakeSnapshot();
-    std::erase_if(snapshot, [&](const auto& entry) { return entry.first.starts_with(prefix); });
-    disk().RestoreSnapshot(snapshot);
-  }
 
  private:
   uint64_t original_disk_id_ = store().disk_id();

@@ -48,10 +48,15 @@ class JournalWriters : public StoreFixture {
   std::array<uint64_t, 5> lengths_{};  // Acknowledged, by segment number - 1.
 };
 
-TEST(OverlappedWritesTest, KeepsAcknowledgedRecordsThroughWriteErrorsAndPowerLoss) {
+// The parameter says whether the store has commit copies.
+class OverlappedWritesTest : public testing::TestWithParam<bool> {};
+INSTANTIATE_TEST_SUITE_P(CommitCopies, OverlappedWritesTest, testing::Bool());
+
+TEST_P(OverlappedWritesTest, KeepsAcknowledgedRecordsThroughWriteErrorsAndPowerLoss) {
   Simulator::TracePointCounts counts;
   for (const uint64_t seed : GetTestSeeds(/*default_seed_count=*/20)) {
     JournalWriters writers(seed);
+    if (GetParam()) writers.EnableCommitCopies();
     for (int round = 0; round < 8 && !HasFailure(); ++round) {
       writers.RunUntilPowerLoss(/*should_fail_writes=*/round % 2 == 1);
     }
@@ -62,6 +67,7 @@ TEST(OverlappedWritesTest, KeepsAcknowledgedRecordsThroughWriteErrorsAndPowerLos
        {"storage.writes_overlapped", "storage.torn_commit_dropped", "storage.write_failed"}) {
     EXPECT_GT(counts[name], 10U) << name;
   }
+  EXPECT_EQ(counts["storage.commit_restored"] > 10, GetParam());
 }
 
 }  // namespace

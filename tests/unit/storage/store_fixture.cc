@@ -11,10 +11,22 @@ StoreFixture::StoreFixture(uint64_t seed, uint64_t quota_bytes, uint64_t memory_
   process_.Start([=, this](Runtime& runtime) -> Task<> {
     LocalStore store(runtime, {"/data", quota_bytes, memory_budget_bytes});
     CO_ASSERT_OK(co_await store.Open());
+    if (has_commit_copies_) CO_ASSERT_OK(co_await store.EnableCommitCopies());
     store_ = &store;
     co_await Event().Wait();
   });
   Reopen();
+}
+
+void StoreFixture::EnableCommitCopies() {
+  has_commit_copies_ = true;
+  Reopen();
+}
+
+void StoreFixture::RemoveFiles(const std::string& prefix) {
+  SimulatedDisk::Snapshot snapshot = disk().TakeSnapshot();
+  std::erase_if(snapshot, [&](const auto& entry) { return entry.first.starts_with(prefix); });
+  disk().RestoreSnapshot(snapshot);
 }
 
 void StoreFixture::Reopen() {

@@ -24,6 +24,8 @@ class StoreFixture {
   SimulatedDisk& disk() { return process_.disk(); }
   LocalStore& store() { return *store_; }
 
+  // From now on, also after Reopen, as at feature level 2.
+  void EnableCommitCopies();
   // Kills the process if it is running, and opens the store again.
   void Reopen();
   // Runs `function` to its end in the store's process.
@@ -32,6 +34,9 @@ class StoreFixture {
   // each time, until it reaches its end. Calls `check` after each restart.
   void CutPowerAtEachWakeup(const std::function<Task<>()>& function,
                             const std::function<void()>& check);
+
+  // Requires that the process is not running.
+  void RemoveFiles(const std::string& prefix);
 
   Task<Status> Append(uint64_t number, uint64_t offset, size_t length,
                       pb::SpaceClass space_class = pb::SPACE_CLASS_FILE_DATA,
@@ -47,6 +52,7 @@ class StoreFixture {
   Simulator simulator_;
   SimulatedProcess& process_ = simulator_.AddProcess("store");
   LocalStore* store_ = nullptr;
+  bool has_commit_copies_ = false;
 };
 
 }  // namespace epochfs
