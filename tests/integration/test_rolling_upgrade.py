@@ -53,8 +53,8 @@ def read_log(cluster: Cluster, pattern: str) -> str:
 
 
 def wait_until_recovered(cluster: Cluster, down_names: Sequence[str]) -> None:
-    """Wait like `status --wait`, but accept that the nodes `down_names` are down."""
-    if not down_names:
+    """Wait as the manual says. That accepts a dead storage node once its data is repaired."""
+    if all(name.startswith("storage") for name in down_names):
         cluster.run("status", "--wait")
         return
 
