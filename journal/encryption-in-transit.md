@@ -11,6 +11,9 @@ the key file and two public nonces. It also used a hand-written HMAC and AES cal
 - The sender encrypts a copy, because three replicas share a payload. The receiver decrypts in place.
 - Both ends count a direction's bytes and derive the next key after 64 GiB, so a key change needs no frame. The nonce keeps counting.
 - The client chooses the version and never falls back. A refusal precedes authentication, so anyone on the path could forge it.
+  A forged refusal of protocol 3 only causes encryption, so a client repeats that handshake with protocol 4. Servers can therefore get the
+  setting one at a time, beside running clients. A third value of the setting, or a rule that follows the map's feature level, would have needed
+  two rolling restarts or a map before the first connection.
 - The setting travels in the `Keyring`, which every connection pool and server already has. A process-wide variable would
   be wrong for a program that uses two clusters.
 
@@ -26,13 +29,26 @@ ran that operation once, and counted as hung after 6 s.
 | Nettle 3.8.1 | 0 | 0 |
 
 A first run, with one thread, X25519 and 200 children, had no hang and would have passed libgcrypt. The probable cause is
-a process-wide lock in its allocator. So RPC uses Nettle, although an earlier measurement on one Xeon core gave 2 GB/s for
+a process-wide lock in its allocator. So RPC first used Nettle, although an earlier measurement on one Xeon core gave 2 GB/s for
 its encryption and 4.7 GB/s for libgcrypt's. OpenSSL's EVP interface had failed both the fork and the exit test before.
 
-Nettle's GCM context has a table of 4 KiB, which for 8,000 connections would be 64 MiB. A connection therefore stores only
-the AES key schedule, and each frame computes the table on the stack.
+Nettle was too slow for streams, where a client encrypts each byte three times on its event loop. Its GMAC also took 1.6 times as
+long as the OpenSSL calls of 0.2.0. One run of the calls alone, in CPU time on a loaded Xeon with VAES:
 
-Protocol 3 and key derivation use Nettle too. Unit tests compare the HMAC, the GMAC and the ciphertext with OpenSSL's.
+| ns per frame | 128 B | 4 KiB | 128 KiB | 1 MiB |
+| --- | --- | --- | --- | --- |
+| GMAC, OpenSSL's low-level functions | 127 | 634 | 13,600 | 115,000 |
+| GMAC, intel-ipsec-mb 1.3 | 88 | 233 | 5,900 | 45,000 |
+| Encryption, those OpenSSL functions with Nettle's AES | 152 | 1,730 | 54,000 | 432,000 |
+| Encryption, OpenSSL's EVP interface | 526 | 1,399 | 42,000 | 253,000 |
+| Encryption, intel-ipsec-mb 1.3 | 51 | 391 | 14,500 | 88,000 |
+
+So frames use intel-ipsec-mb: its encryption costs about as much as the earlier signature, and needs no separate copy. Its calls have no
+lock, and a key takes 1 KiB. The price is that EpochFS now needs x86-64 with AES-NI. It had never been built or tested for another
+architecture; a port would take `frame_cipher.cc` of `e19df87`, which uses only Nettle.
+
+HMAC and X25519 stay with Nettle. libsodium does one end's two multiplications in 114 us against 191, but an HMAC in 1,011 ns against 230, and
+a further library was not worth 77 us per connection. Unit tests compare the HMAC, the GMAC and the ciphertext with OpenSSL's.
 
 **A failed attempt.** With only arbitrary headers, the frame fuzzer produced no stream of four accepted encrypted frames in
 two million runs. Its input can now select a valid header, and it reached such a stream within 40 s.
@@ -44,8 +60,4 @@ two million runs. Its input can now select a valid header, and it reached such a
 1. An independent test under faults and load, and a review of the handshake by someone who did not write it.
 2. The cost, which is unmeasured: at most 3% for the main job, and 10% for streams and for a storm of 4,000 mounts. Each end of a
    handshake does two X25519 multiplications on its event loop, and a server does the first before the client's proof.
-3. The cost for streams of protocol 3's GMAC, which now also uses Nettle. In three alternating runs of the calls alone, on a loaded EPYC machine, a frame of
-   128 bytes took 59 to 79 ns of CPU time against OpenSSL's 139 to 203, and one of 1 MiB took 249 to 296 us against 141 to 180.
-4. Seeds with protocol 4 in `simulation_test`, which uses protocol 3. A key change has run only with a lowered threshold.
-5. Turning it on without restarting all servers together. That needs a step in which a server opens protocol 4 and still accepts 3.
-6. Then `cluster up` and `cluster init` write the setting, and `cluster upgrade` tells the operator to add it.
+3. Then `cluster up` and `cluster init` write the setting.

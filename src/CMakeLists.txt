@@ -16,7 +16,7 @@ add_module(base fmt::fmt spdlog::spdlog_header_only prometheus-cpp::core PkgConf
 
 add_module(runtime epochfs_base RocksDB::rocksdb-shared OpenSSL::SSL Threads::Threads)
 
-add_module(rpc epochfs_runtime epochfs_proto PkgConfig::nettle)
+add_module(rpc epochfs_runtime epochfs_proto PkgConfig::nettle IPSec_MB)
 
 add_module(config epochfs_rpc tomlplusplus::tomlplusplus)
 

@@ -99,15 +99,9 @@ Task<> Channel::CloseOnError(Task<Status> task) {
   Close(error);
 }
 
-Task<Result<Channel::AuthenticatedConnection>> Channel::OpenConnection() {
-  CO_ASSIGN_OR_RETURN(auto connection, co_await runtime_.network().Connect(address_));
-  CO_ASSIGN_OR_RETURN(auto ciphers, co_await AuthenticateToServer(runtime_, keyring_, *connection));
-  co_return AuthenticatedConnection{.connection = std::move(connection),
-                                    .ciphers = std::move(ciphers)};
-}
-
 Task<Status> Channel::ConnectAndReceive() {
-  CO_ASSIGN_OR_RETURN(AuthenticatedConnection opened, co_await OpenConnection());
+  CO_ASSIGN_OR_RETURN(AuthenticatedConnection opened,
+                      co_await ConnectToServer(runtime_, keyring_, address_));
   auto& [connection, ciphers] = opened;
   TaskScope scope;
   scope.Spawn(CloseOnError(SendRequests(*connection, FrameWriter(std::move(ciphers.requests)))));
@@ -181,7 +175,8 @@ Task<> Channel::RunProbe() {
 
 Task<> Channel::WaitUntilReplaceable(uint64_t call_id) {
   while (call_id <= last_sent_call_id_ && calls_.contains(call_id) &&
-         !co_await runtime_.RunWithTimeout(OpenConnection(), kProbeTimeout)) {
+         !co_await runtime_.RunWithTimeout(ConnectToServer(runtime_, keyring_, address_),
+                                           kProbeTimeout)) {
   }
 }
 

@@ -68,17 +68,12 @@ class Channel {
   TimePoint last_call_time() const { return last_call_time_; }
 
  private:
-  struct AuthenticatedConnection {
-    std::unique_ptr<Connection> connection;
-    ConnectionCiphers ciphers;
-  };
   struct ControlFrame {
     FrameHeader header;
     std::string message;
   };
 
   Task<> CloseOnError(Task<Status> task);
-  Task<Result<AuthenticatedConnection>> OpenConnection();
   Task<Status> ConnectAndReceive();
   Task<Status> SendRequests(Connection& connection, FrameWriter writer);
   bool HasUnsentCalls() const;

@@ -1,5 +1,7 @@
 #include "rpc/frame.h"
 
+#include <absl/container/inlined_vector.h>
+
 #include <array>
 #include <cstddef>
 #include <cstring>
@@ -29,6 +31,13 @@ std::string_view GetHeaderBytes(const FrameHeader& header) {
 
 uint32_t ComputeHeaderCrc(const FrameHeader& header) {
   return ComputeCrc32c(GetHeaderBytes(header).substr(0, offsetof(FrameHeader, header_crc)));
+}
+
+// Returns `parts`, followed by the buffers of `payload`.
+auto ListParts(std::initializer_list<std::string_view> parts, const BytesList& payload) {
+  absl::InlinedVector<std::string_view, 4> all_parts(parts);
+  for (const Bytes& bytes : payload) all_parts.push_back(bytes.view());
+  return all_parts;
 }
 
 uint32_t ComputePayloadCrc(const BytesList& payload) {
@@ -74,11 +83,13 @@ void FrameWriter::AddFrame(FrameHeader header, std::string_view message, const B
   }
   size_ += sizeof(header) + header.message_size + header.payload_size;
   if (!cipher_) return;
-  copied_bytes_.append(cipher_->SignNextFrame(GetHeaderBytes(header), message, payload));
+  const FrameCipher::Tag tag =
+      cipher_->SignNextFrame(ListParts({GetHeaderBytes(header), message}, payload));
+  copied_bytes_.append(tag.data(), tag.size());
   size_ += kSignatureSize;
 }
 
-// Encrypts a copy, because the requests to several replicas share one payload.
+// Encrypts into a new buffer, because the requests to several replicas share one payload.
 void FrameWriter::AddEncryptedFrame(FrameHeader header, std::string_view message,
                                     const BytesList& payload) {
   const uint32_t body_crc = std::exchange(header.body_crc, 0);
@@ -88,13 +99,17 @@ void FrameWriter::AddEncryptedFrame(FrameHeader header, std::string_view message
   // A large frame has its own buffer, which no later frame reallocates.
   const bool is_large = body_size > kMaxCopiedBufferSize;
   if (is_large) SealCopiedBytes();
-  copied_bytes_.reserve(copied_bytes_.size() + frame_size);
-  copied_bytes_.append(GetHeaderBytes(header)).append(message);
-  for (const Bytes& bytes : payload) copied_bytes_.append(bytes.view());
-  copied_bytes_.append(reinterpret_cast<const char*>(&body_crc), kCrcSize);
-  const std::string tag =
-      cipher_->EncryptNextFrame(GetHeaderBytes(header), std::span(copied_bytes_).last(body_size));
-  copied_bytes_.append(tag);
+  auto body_parts = ListParts({message}, payload);
+  body_parts.emplace_back(reinterpret_cast<const char*>(&body_crc), kCrcSize);
+  const size_t total_size = copied_bytes_.size() + frame_size;
+  copied_bytes_.resize_and_overwrite(total_size, [&](char* buffer, size_t /*capacity*/) {
+    const std::span frame = std::span(buffer, total_size).last(frame_size);
+    std::memcpy(frame.data(), &header, sizeof(header));
+    const FrameCipher::Tag tag = cipher_->EncryptNextFrame(
+        GetHeaderBytes(header), body_parts, frame.subspan(sizeof(header), body_size));
+    std::memcpy(frame.last(tag.size()).data(), tag.data(), tag.size());
+    return total_size;
+  });
   if (is_large) SealCopiedBytes();
   size_ += frame_size;
 }
@@ -195,11 +210,11 @@ Status FrameDecoder::VerifyBody(std::span<char> body, const Frame& frame) {
   if (cipher_) {
     const std::string_view header = GetHeaderBytes(header_);
     const std::span<char> content = body.first(body.size() - kSignatureSize);
-    const std::string tag =
+    const FrameCipher::Tag tag =
         cipher_->is_encrypting()
             ? cipher_->DecryptNextFrame(header, content)
-            : cipher_->SignNextFrame(header, frame.message.view(), {frame.payload});
-    if (!AreSignaturesEqual(std::string_view(body.last(kSignatureSize)), tag)) {
+            : cipher_->SignNextFrame(std::array{header, std::string_view(content)});
+    if (!AreSignaturesEqual(std::string_view(body.last(kSignatureSize)), std::string_view(tag))) {
       return MakeError(ErrorCode::kCorrupt,
                        "signature mismatch in a frame of {} bytes: the traffic was altered",
                        body.size());

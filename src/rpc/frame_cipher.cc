@@ -1,78 +1,43 @@
+// GCM comes from Intel's IPsec library, which has no lock and no exit handler, and encrypts three
+// times as fast as OpenSSL 3.0. See journal/encryption-in-transit.md.
 #include "rpc/frame_cipher.h"
 
-#include <nettle/aes.h>
-#include <nettle/gcm.h>
-#include <nettle/nettle-meta.h>
+#include <intel-ipsec-mb.h>
 
-#include <array>
 #include <cstring>
 
 #include "base/log.h"
-#include "rpc/hmac.h"
 
 namespace epochfs {
 namespace {
 
-static_assert(kSignatureSize == AES128_KEY_SIZE);
-static_assert(kSignatureSize == GCM_DIGEST_SIZE);
+static_assert(kSignatureSize == IMB_KEY_128_BYTES);
 
-// The GCM computation of one frame. Its hash table has 4 KiB, so no connection stores one.
-class GcmOperation {
- public:
-  GcmOperation(const aes128_ctx& aes, uint64_t frame_index) : aes_(aes) {
-    std::array<uint8_t, GCM_IV_SIZE> nonce{};
-    std::memcpy(nonce.data(), &frame_index, sizeof(frame_index));
-    gcm_set_key(&hash_table_, &aes_, nettle_aes128.encrypt);
-    gcm_set_iv(&state_, &hash_table_, nonce.size(), nonce.data());
-  }
+using Nonce = std::array<uint8_t, 12>;
 
-  // Nettle accepts a partial block only at the end of the associated data.
-  void AddAssociatedData(std::string_view data) {
-    const size_t copied_size = data.copy(block_.data() + block_size_, block_.size() - block_size_);
-    block_size_ += copied_size;
-    if (block_size_ < block_.size()) return;
-    FlushBlock();
-    data.remove_prefix(copied_size);
-    const size_t aligned_size = data.size() - data.size() % block_.size();
-    gcm_update(&state_, &hash_table_, aligned_size, GetOctets(data));
-    block_size_ = data.copy(block_.data(), block_.size(), aligned_size);
-  }
+// Only holds the functions for this processor, so all threads share it.
+IMB_MGR* CreateManager() {
+  IMB_MGR* const manager = alloc_mb_mgr(/*flags=*/0);
+  init_mb_mgr_auto(manager, /*arch=*/nullptr);
+  return manager;
+}
 
-  // `transform` is gcm_encrypt or gcm_decrypt. Returns the tag.
-  std::string TransformBody(decltype(gcm_encrypt)& transform, std::span<char> body) {
-    FlushBlock();
-    auto* const octets = reinterpret_cast<uint8_t*>(body.data());
-    transform(&state_, &hash_table_, &aes_, nettle_aes128.encrypt, body.size(), octets, octets);
-    return ComputeTag();
-  }
+// Not created on first use, because a forked child would inherit that initialization's lock.
+IMB_MGR* const kManager = CreateManager();
 
-  std::string ComputeTag() {
-    FlushBlock();
-    std::string tag(kSignatureSize, '\0');
-    gcm_digest(&state_, &hash_table_, &aes_, nettle_aes128.encrypt, tag.size(),
-               reinterpret_cast<uint8_t*>(tag.data()));
-    return tag;
-  }
+Nonce MakeNonce(uint64_t frame_index) {
+  Nonce nonce{};
+  std::memcpy(nonce.data(), &frame_index, sizeof(frame_index));
+  return nonce;
+}
 
- private:
-  void FlushBlock() {
-    if (block_size_ == 0) return;
-    gcm_update(&state_, &hash_table_, std::exchange(block_size_, 0),
-               reinterpret_cast<const uint8_t*>(block_.data()));
-  }
-
-  const aes128_ctx& aes_;
-  gcm_key hash_table_;
-  gcm_ctx state_;
-  std::array<char, GCM_BLOCK_SIZE> block_{};  // Associated data that is not hashed yet.
-  size_t block_size_ = 0;
-};
+uint8_t* GetMutableOctets(std::span<char> data) { return reinterpret_cast<uint8_t*>(data.data()); }
 
 }  // namespace
 
 struct FrameCipher::KeySchedule {
-  std::array<char, AES128_KEY_SIZE> key{};
-  aes128_ctx aes{};
+  alignas(64) gcm_key_data gcm{};
+  std::array<char, kSignatureSize> key{};
 };
 
 void FrameCipher::KeyScheduleDeleter::operator()(KeySchedule* schedule) const {
@@ -82,36 +47,56 @@ void FrameCipher::KeyScheduleDeleter::operator()(KeySchedule* schedule) const {
 
 FrameCipher::FrameCipher(ProtocolVersion version, std::string_view key, uint64_t rekey_size)
     : version_(version), rekey_size_(rekey_size), schedule_(new KeySchedule) {
+  CHECK((kManager->features & IMB_CPUFLAGS_SSE) == IMB_CPUFLAGS_SSE,
+        "EpochFS needs a processor with AES-NI, PCLMULQDQ and SSE4.2");
   SetKey(key);
 }
 
-std::string FrameCipher::SignNextFrame(std::string_view header, std::string_view message,
-                                       const BytesList& payload) {
-  GcmOperation operation(schedule_->aes, frame_index_++);
-  operation.AddAssociatedData(header);
-  operation.AddAssociatedData(message);
-  for (const Bytes& bytes : payload) operation.AddAssociatedData(bytes.view());
-  return operation.ComputeTag();
+FrameCipher::Tag FrameCipher::SignNextFrame(std::span<const std::string_view> parts) {
+  const Nonce nonce = MakeNonce(frame_index_++);
+  gcm_context_data context;
+  IMB_AES128_GMAC_INIT(kManager, &schedule_->gcm, &context, nonce.data(), nonce.size());
+  for (const std::string_view part : parts)
+    IMB_AES128_GMAC_UPDATE(kManager, &schedule_->gcm, &context, GetOctets(part), part.size());
+  Tag tag;
+  IMB_AES128_GMAC_FINALIZE(kManager, &schedule_->gcm, &context, GetMutableOctets(tag), tag.size());
+  return tag;
 }
 
-std::string FrameCipher::EncryptNextFrame(std::string_view header, std::span<char> body) {
-  RekeyIfDue(header.size() + body.size());
-  GcmOperation operation(schedule_->aes, frame_index_++);
-  operation.AddAssociatedData(header);
-  return operation.TransformBody(gcm_encrypt, body);
+FrameCipher::Tag FrameCipher::EncryptNextFrame(std::string_view header,
+                                               std::span<const std::string_view> body_parts,
+                                               std::span<char> output) {
+  RekeyIfDue(header.size() + output.size());
+  const Nonce nonce = MakeNonce(frame_index_++);
+  gcm_context_data context;
+  IMB_AES128_GCM_INIT(kManager, &schedule_->gcm, &context, nonce.data(), GetOctets(header),
+                      header.size());
+  for (const std::string_view part : body_parts) {
+    IMB_AES128_GCM_ENC_UPDATE(kManager, &schedule_->gcm, &context, GetMutableOctets(output),
+                              GetOctets(part), part.size());
+    output = output.subspan(part.size());
+  }
+  Tag tag;
+  IMB_AES128_GCM_ENC_FINALIZE(kManager, &schedule_->gcm, &context, GetMutableOctets(tag),
+                              tag.size());
+  return tag;
 }
 
-std::string FrameCipher::DecryptNextFrame(std::string_view header, std::span<char> body) {
+FrameCipher::Tag FrameCipher::DecryptNextFrame(std::string_view header, std::span<char> body) {
   RekeyIfDue(header.size() + body.size());
-  GcmOperation operation(schedule_->aes, frame_index_++);
-  operation.AddAssociatedData(header);
-  return operation.TransformBody(gcm_decrypt, body);
+  const Nonce nonce = MakeNonce(frame_index_++);
+  gcm_context_data context;
+  Tag tag;
+  IMB_AES128_GCM_DEC(kManager, &schedule_->gcm, &context, GetMutableOctets(body),
+                     GetMutableOctets(body), body.size(), nonce.data(), GetOctets(header),
+                     header.size(), GetMutableOctets(tag), tag.size());
+  return tag;
 }
 
 void FrameCipher::SetKey(std::string_view key) {
-  CHECK(key.size() == AES128_KEY_SIZE, "key_size={}", key.size());
+  CHECK(key.size() == schedule_->key.size(), "key_size={}", key.size());
   key.copy(schedule_->key.data(), key.size());
-  aes128_set_encrypt_key(&schedule_->aes, GetOctets(key));
+  IMB_AES128_GCM_PRE(kManager, key.data(), &schedule_->gcm);
   size_under_key_ = 0;
 }
 

@@ -1,13 +1,13 @@
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <memory>
 #include <span>
-#include <string>
 #include <string_view>
 
-#include "base/bytes.h"
 #include "base/units.h"
+#include "rpc/hmac.h"
 
 namespace epochfs {
 
@@ -16,9 +16,11 @@ enum class ProtocolVersion : uint8_t { kSigned = 3, kEncrypted = 4 };
 
 // Protects the frames of one direction of one connection with AES-128-GCM. The nonce is the frame's
 // index, so a frame that is repeated, omitted or reordered has a wrong tag too. A copy would repeat
-// nonces, so there is none. Each method that takes a frame returns its tag of kSignatureSize bytes.
+// nonces, so there is none.
 class FrameCipher {
  public:
+  using Tag = std::array<char, kSignatureSize>;
+
   static constexpr uint64_t kRekeySize = 64 * kGiB;
 
   // `key` has kSignatureSize bytes, and protects no other stream. With kEncrypted, a new key
@@ -28,13 +30,13 @@ class FrameCipher {
   ProtocolVersion version() const { return version_; }
   bool is_encrypting() const { return version_ == ProtocolVersion::kEncrypted; }
 
-  // For kSigned: all three parts are associated data.
-  std::string SignNextFrame(std::string_view header, std::string_view message,
-                            const BytesList& payload);
-  // For kEncrypted: `header` is associated data, and `body` changes in place. The caller may use a
-  // decrypted body only if the tag equals the received one.
-  std::string EncryptNextFrame(std::string_view header, std::span<char> body);
-  std::string DecryptNextFrame(std::string_view header, std::span<char> body);
+  // For kSigned: the concatenated `parts` are associated data.
+  Tag SignNextFrame(std::span<const std::string_view> parts);
+  // For kEncrypted: `header` is associated data. `output` has the total size of `body_parts`.
+  Tag EncryptNextFrame(std::string_view header, std::span<const std::string_view> body_parts,
+                       std::span<char> output);
+  // Changes `body` in place. The caller may use it only if the result equals the received tag.
+  Tag DecryptNextFrame(std::string_view header, std::span<char> body);
 
  private:
   struct KeySchedule;

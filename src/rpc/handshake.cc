@@ -47,11 +47,12 @@ Task<Result<Frame>> ReceiveFrame(Connection& connection, size_t min_size, size_t
 Result<std::string> ExtractMessage(const Frame& frame, ProtocolVersion version,
                                    size_t message_size) {
   if (frame.header.protocol_version != version) {
-    return MakeError(ErrorCode::kCorrupt, "the peer has protocol_version={}; expected {}, {}",
-                     frame.header.protocol_version, version,
-                     version == ProtocolVersion::kEncrypted
-                         ? "because this process has require_encryption = true"
-                         : "because this process lacks require_encryption = true in epochfs.toml");
+    if (version == ProtocolVersion::kSigned)
+      return MakeError(ErrorCode::kVersionMismatch, "the peer requires encryption");
+    return MakeError(ErrorCode::kCorrupt,
+                     "the peer has protocol_version={}; expected {}, because this process has "
+                     "require_encryption = true",
+                     frame.header.protocol_version, version);
   }
   if (frame.header.type != FrameType::kHandshake || frame.message.size() != message_size) {
     return MakeError(ErrorCode::kCorrupt, "malformed handshake frame: type={} message_size={}",
@@ -206,6 +207,20 @@ Task<Result<ConnectionCiphers>> AuthenticateToServer(Runtime& runtime, const Key
   CO_RETURN_IF_ERROR(co_await SendMessage(connection, version,
                                           keyring.SignMessage(kClientProofPurpose, transcript)));
   co_return agreement.CreateCiphers(keyring, transcript, challenge);
+}
+
+Task<Result<AuthenticatedConnection>> ConnectToServer(Runtime& runtime, Keyring keyring,
+                                                      Address address) {
+  CO_ASSIGN_OR_RETURN(auto connection, co_await runtime.network().Connect(address));
+  Result<ConnectionCiphers> ciphers = co_await AuthenticateToServer(runtime, keyring, *connection);
+  if (HasErrorCode(ciphers, ErrorCode::kVersionMismatch)) {
+    keyring.set_requires_encryption(true);
+    CO_ASSIGN_OR_RETURN(connection, co_await runtime.network().Connect(address));
+    ciphers = co_await AuthenticateToServer(runtime, keyring, *connection);
+  }
+  if (!ciphers) co_return std::unexpected(ciphers.error());
+  co_return AuthenticatedConnection{.connection = std::move(connection),
+                                    .ciphers = *std::move(ciphers)};
 }
 
 Task<Result<AuthenticatedClient>> AuthenticateClient(

@@ -7,7 +7,7 @@
 //
 // Protocol 4 adds the X25519 public keys, starts the transcript with the version, and appends the
 // X25519 secret to it for the keys. The client chooses the version. A server refuses it with an
-// empty frame, which is not authenticated, so a client never falls back to another version.
+// empty frame, which is not authenticated, so a client may repeat with 4 but never with 3.
 #pragma once
 
 #include <absl/functional/function_ref.h>
@@ -23,13 +23,21 @@ struct ConnectionCiphers {
   FrameCipher responses;
 };
 
+struct AuthenticatedConnection {
+  std::unique_ptr<Connection> connection;
+  ConnectionCiphers ciphers;
+};
+
 struct AuthenticatedClient {
   KeyIdentity key;
   ConnectionCiphers ciphers;
 };
 
-// Both fail with kUnauthenticated if the keys differ. Neither has a timeout.
+// All three fail with kUnauthenticated if the keys differ. None has a timeout.
 // KeyState::kRevoked becomes kBlocklisted, and KeyState::kUnknown becomes kUnavailable.
+Task<Result<AuthenticatedConnection>> ConnectToServer(Runtime& runtime, Keyring keyring,
+                                                      Address address);
+// Fails with kVersionMismatch if only the server requires encryption.
 Task<Result<ConnectionCiphers>> AuthenticateToServer(Runtime& runtime, const Keyring& keyring,
                                                      Connection& connection);
 // Returns the client's key, which `get_key_state` has accepted.

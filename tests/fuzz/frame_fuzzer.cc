@@ -33,14 +33,15 @@ uint32_t ComputeBodyCrc(std::string_view body, size_t message_size) {
 std::string EncodeFrame(const FrameHeader& header, std::string body, uint32_t body_crc,
                         std::optional<FrameCipher>& cipher) {
   const std::string header_bytes(GetHeaderBytes(header));
-  std::string tag;
-  if (cipher && cipher->is_encrypting()) {
+  if (!cipher) return header_bytes + body;
+  FrameCipher::Tag tag;
+  if (cipher->is_encrypting()) {
     body.append(reinterpret_cast<const char*>(&body_crc), sizeof(body_crc));
-    tag = cipher->EncryptNextFrame(header_bytes, body);
-  } else if (cipher) {
-    tag = cipher->SignNextFrame(header_bytes, body, {});
+    tag = cipher->EncryptNextFrame(header_bytes, std::array{std::string_view(body)}, body);
+  } else {
+    tag = cipher->SignNextFrame(std::array<std::string_view, 2>{header_bytes, body});
   }
-  return header_bytes + body + tag;
+  return (header_bytes + body).append(tag.data(), tag.size());
 }
 
 // Mutation cannot find a checksum or a tag, so the input selects those that are made valid.

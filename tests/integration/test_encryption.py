@@ -12,7 +12,7 @@ from pathlib import Path
 import pytest
 
 from epochfs import Client
-from harness import Cluster, wait_until
+from harness import Cluster
 from harness.program import REPOSITORY_DIRECTORY
 from harness.proxy import Proxy
 from test_altered_traffic import HEADER_SIZE, SIZES_OFFSET, compute_crc32c
@@ -122,18 +122,16 @@ def test_forked_children_share_no_key_or_nonce(unstarted_cluster: Cluster) -> No
     assert "mismatch" not in read_logs(cluster)
 
 
-def test_servers_refuse_a_client_without_the_setting(
+def test_client_without_the_setting_encrypts_for_servers_that_have_it(
     unstarted_cluster: Cluster, tmp_path: Path
 ) -> None:
     cluster = unstarted_cluster
-    cluster.write_small_config()
-    config = cluster.config_path.read_text()
-    cluster.config_path.write_text(SETTING + config)
-    cluster.start_all()
-    os.symlink(cluster.key_directory, tmp_path / "keys")
-    (tmp_path / "epochfs.toml").write_text(config)
-    environment = {"EPOCHFS_CONFIG": str(tmp_path / "epochfs.toml")}
-    result = cluster.run("status", check=False, environment=environment)
-    assert result.returncode != 0
-    assert "lacks require_encryption = true" in result.stderr
-    wait_until(lambda: "protocol_version=3; expected 4" in read_logs(cluster), "a server logs it")
+    with run_behind_proxies(cluster, is_encrypted=True) as proxy:
+        os.symlink(cluster.key_directory, tmp_path / "keys")
+        (tmp_path / "epochfs.toml").write_text(cluster.config_path.read_text().replace(SETTING, ""))
+        (cluster.mount("--config", tmp_path / "epochfs.toml") / FILE_NAME).write_bytes(CONTENT)
+        assert (cluster.mount() / FILE_NAME).read_bytes() == CONTENT
+        streams = [bytes(stream) for group in proxy.streams.values() for stream in group]
+    assert {header[3] for stream in streams for header in list_headers(stream)} == {4}
+    assert not any(FILE_NAME.encode() in stream for stream in streams)
+    assert "protocol_version=3; expected 4" in read_logs(cluster)

@@ -151,6 +151,16 @@ def test_upgrade_downgrade_and_upgrade(cluster: Cluster, down_names: Sequence[st
     cluster.run("fsck")
 
 
+def test_encryption_is_turned_on_while_clients_run(cluster: Cluster) -> None:
+    replace_servers(cluster, list_servers(cluster), EPOCHFS)
+    assert "require_encryption = true" in cluster.run("cluster", "upgrade").stdout
+    with check_promises_and_stalls(cluster):
+        config = cluster.config_path.read_text()
+        cluster.config_path.write_text(f"require_encryption = true\n{config}")
+        replace_servers(cluster, list_servers(cluster), EPOCHFS)
+    assert "protocol_version=3; expected 4" in read_log(cluster, "storage-*")
+
+
 def test_command_names_what_is_old(cluster: Cluster) -> None:
     old_mount, new_mount = cluster.mount(program=PREVIOUS_EPOCHFS), cluster.mount()
     cluster.run("feed", "register", "audit")

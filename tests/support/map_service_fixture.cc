@@ -46,13 +46,16 @@ Keyring MapServiceFixture::GetKeyring(Role role) {
 }
 
 ServerOptions MapServiceFixture::MakeServerOptions(const std::string& name) const {
+  Keyring keyring = GetKeyring();
+  // Only some seeds encrypt, because each key exchange takes 0.4 ms of real time.
+  keyring.set_requires_encryption(simulator_.seed() % 4 == 3);
   return {.name = name,
           .address = GetServerAddress(name),
           .listen_address = GetServerAddress(name),
           .data_directory = "/data",
           .failure_domain = name,
           .map_addresses = addresses_,
-          .keyring = GetKeyring()};
+          .keyring = std::move(keyring)};
 }
 
 bool MapServiceFixture::IsStorageHealthy(size_t node_count) const {

@@ -72,6 +72,11 @@ Task<Status> RunUpgrade(AdminConnection& connection, const UpgradeArguments& /*a
   }
   CO_RETURN_IF_ERROR(co_await WaitForServers(connection, response->epoch()));
   fmt::print("The cluster has feature level {}\n", kHighestFeatureLevel);
+  if (!connection.rpc().pool().keyring().requires_encryption()) {
+    fmt::print(
+        "To encrypt its traffic, add `require_encryption = true` to each host's epochfs.toml, and "
+        "restart the servers one at a time\n");
+  }
   co_return {};
 }
 

@@ -5,7 +5,8 @@
 namespace epochfs {
 
 Simulator::Simulator(uint64_t seed)
-    : seed_trace_(__FILE__, __LINE__, fmt::format("reproduce with EPOCHFS_SEED={}", seed)),
+    : seed_(seed),
+      seed_trace_(__FILE__, __LINE__, fmt::format("reproduce with EPOCHFS_SEED={}", seed)),
       random_(seed) {
   AddProcess("driver");
   SetLogPrefixFunction([this] {

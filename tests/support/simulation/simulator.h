@@ -42,6 +42,8 @@ class Simulator {
   explicit Simulator(uint64_t seed = 1);
   ~Simulator();
 
+  uint64_t seed() const { return seed_; }
+
   // `name` is also the host in the process's addresses, as in "name:7000".
   SimulatedProcess& AddProcess(std::string name, SimulatedProcessOptions options = {});
   // Returns nullptr for an unknown name.
@@ -107,6 +109,7 @@ class Simulator {
   void ReportTracePoint(SimulatedProcess& process, std::string_view name);
   void ReportAuditEvent(const SimulatedProcess& process, const AuditEvent& event);
 
+  uint64_t seed_;
   testing::ScopedTrace seed_trace_;
   RandomSource random_;
   Duration elapsed_{};

@@ -86,6 +86,28 @@ TEST(EncryptedFrameTest, MatchesOpenSslAcrossKeyChanges) {
   EXPECT_LT(CountAcceptedFrames(stream), 200) << "the first key must not decrypt later frames";
 }
 
+TEST(EncryptedFrameTest, PayloadMayHaveBuffersOfAnySizes) {
+  Simulator simulator;
+  Runtime& runtime = simulator.driver();
+  FrameWriter writer(CreateCipher());
+  FrameDecoder decoder(kMaxFrameSize, CreateCipher());
+  for (int index = 0; index < 2000; ++index) {
+    BytesList payload;
+    for (uint64_t count = runtime.GetRandom(6); count > 0; --count) {
+      const size_t size = runtime.GetRandom(uint64_t{1} << runtime.GetRandom(14));
+      payload.push_back(Bytes::FromString(runtime.GetSecureRandomBytes(size)));
+    }
+    const std::string message = runtime.GetSecureRandomBytes(runtime.GetRandom(40));
+    writer.AddFrame({.type = FrameType::kRequest}, message, payload);
+    RecordingConnection connection;
+    ASSERT_OK(simulator.Run(writer.Flush(connection)));
+    std::vector<Frame> frames;
+    ASSERT_OK(decoder.Decode(Concatenate(connection.written).view(), frames));
+    ASSERT_EQ(frames.at(0).message.view(), message);
+    ASSERT_EQ(frames.at(0).payload.view(), Concatenate(payload).view());
+  }
+}
+
 TEST(EncryptedFrameTest, EqualFramesNeverShareAKeyStream) {
   for (const uint64_t rekey_size : {uint64_t{1}, uint64_t{500}, FrameCipher::kRekeySize}) {
     FrameWriter writer(CreateCipher(rekey_size));
@@ -248,9 +270,8 @@ TEST_F(HandshakeTest, ClientChoosesTheVersion) {
 
 TEST_F(HandshakeTest, ServerThatRequiresEncryptionRefusesProtocolThree) {
   RunHandshake(/*client_requires_encryption=*/false, /*server_requires_encryption=*/true);
-  ASSERT_FALSE(client_result_);
+  EXPECT_ERROR(client_result_, ErrorCode::kVersionMismatch);
   ASSERT_FALSE(server_result_);
-  EXPECT_THAT(client_result_.error().message, HasSubstr("lacks require_encryption = true"));
   EXPECT_THAT(server_result_.error().message, HasSubstr("protocol_version=3; expected 4"));
 }
 

@@ -158,9 +158,10 @@ TEST(FrameCipherTest, SignatureMatchesTheEvpInterfaceOfOpenSsl) {
     EVP_EncryptFinal_ex(context, nullptr, &size);
     EVP_CIPHER_CTX_ctrl(context, EVP_CTRL_GCM_GET_TAG, kSignatureSize, expected.data());
     EVP_CIPHER_CTX_free(context);
-    const Bytes bytes = Bytes::Copy(payload);
-    EXPECT_EQ(cipher.SignNextFrame("head", "er", {bytes.Slice(0, nonce[0]), bytes.Slice(nonce[0])}),
-              expected);
+    const std::string_view bytes = payload;
+    const FrameCipher::Tag tag = cipher.SignNextFrame(std::array<std::string_view, 5>{
+        "head", {}, "er", bytes.substr(0, nonce[0]), bytes.substr(nonce[0])});
+    EXPECT_EQ(std::string_view(tag), expected);
   }
 }
 
