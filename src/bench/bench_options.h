@@ -108,6 +108,7 @@ struct BenchOptions {
   double ramp_seconds = 0;  // The start of the warm-up, in which the arrival rate rises linearly.
   double interval_seconds = 0;  // If positive, each such part of `seconds` is also reported.
   bool should_alternate_epochs = false;  // Commits no epochs in the intervals 0, 2, 4 and so on.
+  bool should_time_calls = false;        // Also reports the duration of each type of call.
   uint32_t consumer_count = 3;
   bool is_first_part_idle = false;  // It runs no tasks, so the consumers have a host of their own.
   bool is_shared_directory_disabled = false;

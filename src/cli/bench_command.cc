@@ -132,6 +132,8 @@ void AddClientOptions(Command command, BenchOptions& options) {
                     "This process's index; part 0 runs the consumers and reports the sum");
   command.AddFlag("--idle-first-part", &options.is_first_part_idle,
                   "Run no tasks of the main job in part 0, only its consumers");
+  command.AddFlag("--time-calls", &options.should_time_calls,
+                  "Report the main job's latency by type of call, and its slowest calls");
 }
 
 void AddLoadOptions(Command command, BenchOptions& options) {

@@ -39,6 +39,20 @@ def test_main_job_on_another_file_system_keeps_existing_directories(tmp_path: Pa
     assert sorted(tmp_path.rglob("*")) == [tmp_path / "pinned", tmp_path / "pinned" / "0"]
 
 
+def test_timed_calls_match_the_definition_of_the_main_job(tmp_path: Path) -> None:
+    options = ["--rate", "160", "--seconds", "0.5", "--no-shared-directory", "--time-calls"]
+    report = json.loads(run_epochfs("bench", "--mounts", tmp_path, *options, "--json").stdout)
+    expected_counts = {"mkdir": 10, "create": 80, "rename": 80, "stat": 600, "stat_missing": 200}
+    expected_counts |= {"list": 10, "open": 90, "close_read": 90, "unlink": 80, "rmdir": 10}
+    calls = report["calls"]
+    assert {name: calls[name]["call_count"] for name in expected_counts} == expected_counts
+    durations = [call["seconds"] for call in report["slowest_calls"]]
+    assert len(durations) == 100 and durations == sorted(durations, reverse=True)
+    assert 1000 * durations[0] == pytest.approx(max(row["max_ms"] for row in calls.values()))
+    times = [report["milestones"][name] for name in ("started", "produced", "verified", "deleted")]
+    assert times == sorted(times)
+
+
 def test_server_cpu_is_reported_per_file(shared_cluster: Cluster) -> None:
     pids = ",".join(str(node.pid) for node in shared_cluster.list_nodes())
     options = ["--rate", "80", "--seconds", "0.1", "--server-pids", pids]

@@ -47,6 +47,7 @@ def parse_arguments(arguments: Sequence[str]) -> argparse.Namespace:
     add_option("--lost-hosts", nargs="+", default=[], help="hosts that you cut off during the run")
     add_option("--node-audit", type=Path, help="the EPOCHFS_AUDIT_DIRECTORY of this host's nodes")
     add_option("--keep-backlog", action="store_true", help="feed-cost: after feed-backlog")
+    add_option("--time-table", action="store_true", help="main-job: measure for `time-table`")
     add_option("--no-checker", action="store_true", help="do not run the promise checker")
     return parser.parse_args(arguments)
 

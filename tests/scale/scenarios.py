@@ -8,6 +8,7 @@ import time
 from collections import Counter
 from collections.abc import Sequence
 from concurrent.futures import Future, ThreadPoolExecutor, wait
+from contextlib import nullcontext
 from pathlib import Path
 from typing import Any
 
@@ -16,6 +17,8 @@ from harness.program import Argument
 from scale import faults
 from scale.host import Host
 from scale.sampling import count_events, sum_metrics
+from scale.time_table.hardware import measure_hardware
+from scale.time_table.measurement import measure_time
 
 EVICTION_INTERVAL_S = 3
 EPOCHS_PER_MINUTE = 200
@@ -65,12 +68,25 @@ def start_writers(host: Host) -> None:
 def run_main_job(host: Host) -> None:
     """The main job through --mounts mounts, or through --clients beside lightly loaded mounts."""
     options = host.options
+    if options.time_table:
+        host.report["hardware"] = measure_hardware(host)
+    mount_start_time = time.time()
     has_part = host.is_client or host.is_coordinator
     mount_count = max(2, -(-options.mounts // host.part_count))  # Of each client host.
     paths = []
     if has_part and options.mounts > 0:
         paths = [str(host.mount()) for _ in range(mount_count if host.is_client else 1)]
+    host.report["mount_seconds"] = time.time() - mount_start_time
+    if options.time_table:
+        options.start_time = max(options.start_time, time.time())
     host.sleep_until(0)
+    with measure_time(host) if options.time_table else nullcontext():
+        run_main_job_load(host, paths, mount_count)
+        host.join_threads()
+
+
+def run_main_job_load(host: Host, paths: list[str], mount_count: int) -> None:
+    options = host.options
     if options.faults == "churn":
         host.start_thread(faults.restart_storage_nodes, host)
     if options.faults == "random":
@@ -83,11 +99,13 @@ def run_main_job(host: Host) -> None:
         schedule += ["--clients", count + 20, "--evictions", count]
         schedule += ["--seconds", options.warmup + options.seconds + 5]
         host.start_thread(host.run_clients, "evictions", "writers", *schedule)
-    if not has_part:
+    if not (host.is_client or host.is_coordinator):
         host.sleep_until(BENCH_START_DELAY_S + options.warmup + options.seconds)
         return
     load: list[Argument] = [*shlex.split(options.bench_options), "--epochs-per-minute"]
     load.append(0 if options.faults == "none" else EPOCHS_PER_MINUTE)
+    if options.time_table:
+        load.append("--time-calls")
     if options.clients > 0:
         load += ["--clients", options.clients // host.part_count if host.is_client else 1]
         host.start_thread(run_bench, host, "library", "--threads", options.threads, *load)

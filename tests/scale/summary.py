@@ -63,6 +63,8 @@ def main() -> None:
     reports = [json.loads(path.read_text()) for path in parser.parse_args().reports]
     usage = summarize_samples(reports) | {"machines": summarize_machines(reports)}
     for report in reports:
+        for key in ("machine_timeline", "process_timeline", "packets", "profile", "host"):
+            report.pop(key, None)
         for key, value in list(report.items()):
             # Part 0 of `epochfs bench` reports the sum of all parts.
             if isinstance(value, dict) and value.get("parameters", {}).get("part"):

@@ -17,7 +17,7 @@ namespace epochfs::bench {
 namespace {
 
 constexpr uint64_t kMaxMessageCountPerKind = 5;
-constexpr int kFormatVersion = 1;
+constexpr int kFormatVersion = 2;
 
 }  // namespace
 
@@ -26,8 +26,9 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(PhaseResult, file_count, byte_count, seconds,
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Failures, error_count, no_space_count, verify_failure_count,
                                    messages)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(TaskHistory, started_count, failed_sequences)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(CallStatistics, total_seconds, latency)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(PartResult, client_count, write, read, intervals, failures,
-                                   task_histories)
+                                   task_histories, calls)
 
 void PhaseResult::Merge(const PhaseResult& other) {
   file_count += other.file_count;
@@ -62,6 +63,10 @@ void PartResult::Merge(const PartResult& other) {
   }
   failures.Merge(other.failures);
   std::ranges::copy(other.task_histories, std::back_inserter(task_histories));
+  for (const auto& [name, statistics] : other.calls) {
+    calls[name].total_seconds += statistics.total_seconds;
+    calls[name].latency.Merge(statistics.latency);
+  }
 }
 
 std::string SerializePartResult(const PartResult& result) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -41,6 +42,20 @@ struct TaskHistory {
   std::vector<uint64_t> failed_sequences;
 };
 
+// The calls of one type, with BenchOptions::should_time_calls.
+struct CallStatistics {
+  double total_seconds = 0;
+  Histogram latency;
+};
+
+struct SlowCall {
+  std::string name;
+  std::string path;
+  uint32_t client_index = 0;
+  double start_time = 0;  // Seconds since 1970.
+  double seconds = 0;
+};
+
 // What one part measured, or the sum of several parts.
 struct PartResult {
   void Merge(const PartResult& other);
@@ -51,6 +66,11 @@ struct PartResult {
   std::vector<PhaseResult> intervals;  // `write`, by BenchOptions::interval_seconds.
   Failures failures;
   std::vector<TaskHistory> task_histories;  // One per part, in the order of merging.
+  std::map<std::string, CallStatistics, std::less<>> calls;
+
+  // These describe one part, and are neither serialized nor merged.
+  std::vector<SlowCall> slowest_calls;
+  std::map<std::string, double, std::less<>> milestones;  // Seconds since 1970.
 };
 
 std::string SerializePartResult(const PartResult& result);

@@ -75,6 +75,25 @@ Json DescribePhase(const PhaseResult& phase) {
   return value;
 }
 
+Json DescribeCalls(const PartResult& result) {
+  Json value = {{"calls", Json::object()},
+                {"slowest_calls", Json::array()},
+                {"milestones", result.milestones}};
+  for (const auto& [name, statistics] : result.calls) {
+    Json& row = value["calls"][name] = DescribeLatency(statistics.latency);
+    row.update({{"call_count", statistics.latency.CountSamples()},
+                {"total_seconds", statistics.total_seconds}});
+  }
+  for (const SlowCall& call : result.slowest_calls) {
+    value["slowest_calls"].push_back({{"name", call.name},
+                                      {"path", call.path},
+                                      {"client_index", call.client_index},
+                                      {"start_time", call.start_time},
+                                      {"seconds", call.seconds}});
+  }
+  return value;
+}
+
 Json DescribeParameters(const BenchOptions& options) {
   return {{"case", options.bench_case.name},
           {"backend", options.mount_points.empty() ? "library" : "mounts"},
@@ -113,6 +132,11 @@ std::string FormatTextReport(const BenchOptions& options, const BenchResult& res
                         GetRate(interval.file_count, interval.seconds),
                         FormatLatency(interval.latency));
   }
+  for (const auto& [name, statistics] : result.total.calls) {
+    text += fmt::format("{:<10}{}: {} calls in {:.1f} s; {}\n", "call", name,
+                        statistics.latency.CountSamples(), statistics.total_seconds,
+                        FormatLatency(statistics.latency));
+  }
   if (!options.server_pids.empty()) {
     text +=
         fmt::format("{:<10}{:.3f} ms of CPU time per file\n", "servers",
@@ -145,6 +169,7 @@ std::string FormatJsonReport(const BenchOptions& options, const BenchResult& res
                  {"write", DescribePhase(total.write)},
                  {"read", DescribePhase(total.read)},
                  {"consumers", Json::array()}});
+  if (options.should_time_calls) report.update(DescribeCalls(total));
   for (const PhaseResult& interval : total.intervals)
     report["intervals"].push_back(DescribePhase(interval));
   for (const ConsumerResult& consumer : result.consumers) {

@@ -1,6 +1,8 @@
 #include <cmath>
 #include <deque>
 
+#include "bench/backends/timed_file_system.h"
+#include "bench/workloads/directory_tree.h"
 #include "bench/workloads/file_operations.h"
 #include "bench/workloads/pipeline_task.h"
 #include "bench/workloads/workloads.h"
@@ -13,6 +15,7 @@ constexpr Duration kDelayAfterFailure = 100ms;
 constexpr size_t kFinalDeletionConcurrency = 128;
 // Bounds the memory of a run whose arrival rate is far above what the file system sustains.
 constexpr uint64_t kMaxRunningTaskCount = 50'000;
+constexpr size_t kMaxSlowCallCount = 100;
 
 void RecordWriteLatencies(const PipelineTask& task, PhaseResult& phase) {
   for (const Duration latency : task.small_file_latencies()) phase.latency.Record(latency);
@@ -40,6 +43,7 @@ class MainJob {
 
   Task<> Run() {
     context_.StartStep("verified files");
+    RecordMilestone("started");
     if (options_.interval_seconds > 0) {
       context_.result.intervals.resize(
           FromSeconds(options_.seconds) / FromSeconds(options_.interval_seconds),
@@ -55,6 +59,7 @@ class MainJob {
       co_await (options_.files_per_second > 0 ? RunOpenLoop() : RunClosedLoop());
     }
     tasks_finished_.Set();
+    RecordMilestone("verified");
     co_await cpu_measurement.Join();
     context_.result.write.seconds = context_.result.read.seconds = ToSeconds(
         std::clamp(Clock::now(), window_start_time_, window_end_time_) - window_start_time_);
@@ -65,6 +70,7 @@ class MainJob {
     co_await context_.RunConcurrently(retained_tasks_.size(), kFinalDeletionConcurrency,
                                       [&](size_t) { return DeleteOldestTask(); });
     co_await deletions_.Join();
+    RecordMilestone("deleted");
   }
 
  private:
@@ -115,19 +121,20 @@ class MainJob {
   }
 
   Task<> RunTask(TimePoint arrival_time) {
-    Backend& backend = context_.backend;
+    const Backend& backend = context_.backend;
     const uint64_t sequence = history_.started_count++;  // Also the writer's client index.
     const uint64_t verifier_index =
         sequence + 1 + context_.runtime.GetRandom(std::max(backend.client_count() - 1, 1U));
     PipelineTask task(options_, context_.seed, planner_.PlanTask({options_.part_index, sequence}));
 
     ++running_task_count_;
-    Status status = co_await backend.RunJob(
+    Status status = co_await RunJob(
         sequence, [&](FileSystem& file_system) { return task.Produce(file_system, arrival_time); });
     const TimePoint verification_start_time = Clock::now();
+    RecordMilestone("produced");
     if (status) {
-      status = co_await backend.RunJob(
-          verifier_index, [&](FileSystem& file_system) { return task.Verify(file_system); });
+      status = co_await RunJob(verifier_index,
+                               [&](FileSystem& file_system) { return task.Verify(file_system); });
     }
     --running_task_count_;
 
@@ -137,6 +144,52 @@ class MainJob {
     }
     retained_tasks_.push_back({std::move(task), Clock::now() + kTaskRetention});
     if (!status) co_await context_.runtime.Sleep(kDelayAfterFailure);
+  }
+
+  Task<Status> RunJob(uint64_t client_index, Backend::Job job) {
+    if (!options_.should_time_calls) return context_.backend.RunJob(client_index, std::move(job));
+    return RunTimedJob(client_index, std::move(job));
+  }
+
+  Task<Status> RunTimedJob(uint64_t client_index, Backend::Job job) {
+    std::vector<CallSample> samples;
+    const Status status = co_await context_.backend.RunJob(
+        client_index, [&](FileSystem& file_system) -> Task<Status> {
+          const auto timed_file_system = CreateTimedFileSystem(file_system, samples);
+          co_return co_await job(*timed_file_system);
+        });
+    for (const CallSample& sample : samples) {
+      RecordCall(sample, client_index % context_.backend.client_count());
+    }
+    co_return status;
+  }
+
+  // Counts the calls that overlap the window. Those in the shared directory are types of their own.
+  void RecordCall(const CallSample& sample, uint32_t client_index) {
+    if (sample.start_time + sample.duration < window_start_time_) return;
+    if (sample.start_time > window_end_time_) return;
+    const std::string name = fmt::format(
+        "{}{}", sample.path.starts_with(shared_directory_path_) ? "shared_" : "", sample.name);
+    const double seconds = ToSeconds(sample.duration);
+    CallStatistics& statistics = context_.result.calls[name];
+    statistics.total_seconds += seconds;
+    statistics.latency.Record(sample.duration);
+
+    std::vector<SlowCall>& calls = context_.result.slowest_calls;
+    if (calls.size() == kMaxSlowCallCount) {
+      if (seconds <= calls.back().seconds) return;
+      calls.pop_back();
+    }
+    calls.insert(std::ranges::upper_bound(calls, seconds, std::greater(), &SlowCall::seconds),
+                 {name, sample.path, client_index, ToWallSeconds(sample.start_time), seconds});
+  }
+
+  void RecordMilestone(const std::string& name) {
+    context_.result.milestones[name] = ToWallSeconds(Clock::now());
+  }
+
+  double ToWallSeconds(TimePoint time) const {
+    return ToSeconds(start_wall_time_ + (time - start_time_));
   }
 
   void RecordVerifiedTask(const PipelineTask& task, TimePoint verification_start_time) {
@@ -185,7 +238,7 @@ class MainJob {
     const PipelineTask task = std::move(retained_tasks_.front().task);
     retained_tasks_.pop_front();
     const uint64_t sequence = task.plan().id.sequence;
-    const Status status = co_await context_.backend.RunJob(
+    const Status status = co_await RunJob(
         sequence, [&](FileSystem& file_system) { return task.Delete(file_system); });
     if (!status || !task.is_produced()) history_.failed_sequences.push_back(sequence);
     if (is_finishing_) context_.step_item_count += kFilesPerTask;
@@ -202,6 +255,8 @@ class MainJob {
   const TaskPlanner planner_;
   TaskHistory& history_;
   const TimePoint start_time_ = Clock::now();
+  const Duration start_wall_time_{context_.runtime.GetWallTimeNs()};
+  const std::string shared_directory_path_ = GetSharedDirectoryPath(options_);
   const TimePoint window_start_time_ = start_time_ + FromSeconds(options_.warmup_seconds);
   const TimePoint arrival_end_time_ = window_start_time_ + FromSeconds(options_.seconds);
   // The rate counts the tasks that are verified within the window. A window that starts with tasks

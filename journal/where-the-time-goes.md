@@ -1,0 +1,215 @@
+# Where the time goes
+
+## Question
+
+One machine cannot show what limits the main job at the design size, because its network costs almost nothing and its 8 mounts
+share what 4,000 do not. So, with 4,000 mounts, 32 metadata servers and 600 storage nodes on 800 vCPUs:
+
+1. What rate does the present code sustain, and how far is that from the hardware's limit?
+2. Are the machines computing, sending, on disk or waiting, and which calls take the tasks' time?
+3. Which hosts finish last, and why?
+4. What happens beyond that rate?
+
+An eighth of the size has twice predicted too little (`lab-size-mounts.md`, `uneven-machines.md`).
+
+## Method
+
+```sh
+scripts/install-packages.sh profile
+# On every host; docs/sizing.md has the other options. On one machine: --mounts 8, without --rate and --faults.
+scripts/scale.sh main-job DIR results/run1 --time-table --clients 0 --mounts 4032 --warmup 30 --seconds 300 \
+  --faults epochs --bench-options='--rate 8000 --interval 10'
+scripts/scale.sh time-table results/run1/*/report.json --functions 20
+```
+
+Each host tests its processor, disk and round trip before the job, and reads the kernel's counters every second during it. At the end of
+the warm-up it captures packet headers for 2 s and runs `perf` on all cores for 8 s. The kernel stack of each sample divides the busy
+time into computing, sending and disk code. The load generator times every call. Each figure is from one run.
+
+## Full size, e19df872
+
+The size is the full one, with default settings: 96 client hosts of 4 vCPUs with 42 mounts each, 75 storage hosts of 4 with 8 nodes each, and 32 metadata hosts of 3.
+Five other hosts run the map service, the three consumers and the promise checker, which found no violation in 125,959 calls. All are AMD EPYC virtual
+machines whose speed differs by a factor of 2 or more. Their network is a software tunnel that runs on their own cores.
+
+| Run | Files/s offered, verified | Create to close: p50, p99, p99.9 (ms) | Worst interval: files/s, p99 | Longest stall (s) | Feed lag, p99 (ms) | Steal of client hosts: median, most |
+| --- | --- | --- | --- | --- | --- | --- |
+| Saturated, 20 s | 20 tasks per host, **14,876** | 33, 133, 237 | 14,584, 139 | 4.3 | 66 | 8%, 58% |
+| **5 minutes**, without a ramp | 8,000, 8,001 | 27, **245**, 772 | 7,788, 554 | 24.5 | 70 | 14%, 41% |
+| A step beyond the capacity, 30 s | 21,000, 11,942 | 273, 2,097, 4,496 | 6,355, 1,913 | 73.8 | 266 | 11%, 62% |
+
+No run had a failed call, a wrong answer, an eviction or a failover. The long run offered 8,000 because every host gets an equal share, and the
+slowest hosts had managed only 43 to 90 files/s each. The tables below are from that run.
+
+### The time and its limit
+
+The 2,400,368 files took **300 s** as offered, and would take 161 s at the saturated rate. The hardware's limit is **34 s**, so the code is 4.8 times above it.
+
+| Resource | Needed for a file | Available | Least time |
+| --- | --- | --- | --- |
+| Network into the storage hosts | Three replicas of 70 KiB | 75 hosts at 200 MiB/s, measured earlier with one stream | **34 s** |
+| Processors | 7.8 ms, estimated: 27 packets at the 0.2 ms measured in the saturated run, 19 calls at a null FUSE file system's 0.09 ms, and 7 synced writes at 0.1 ms | 797 vCPUs, less 13% steal | 27 s |
+| Disks | The same 210 KiB | 63,652 MiB/s, measured on all hosts at once | 8 s |
+| The CPU time that this code used | 20.8 ms on client hosts, 10.1 on storage hosts, 3.8 on metadata hosts | 384, 300 and 96 vCPUs | 130, 80 and 95 s |
+
+The 27 packets are a request and a response for 3.25 name changes, one lookup, 1.15 reads and three replicas of 2.3 writes, and two for journals.
+A small file's create to close needs at least two round trips and a sync for the create, and one and a sync for each write: 9 ms with one write.
+
+| Hosts: least, median, most | CPU test (ms) | Round trip (ms) | 4 KiB sync (ms) | Synced writes (MiB/s) |
+| --- | --- | --- | --- | --- |
+| 96 client | 8.42, 12.3, 40.8 | 1.16, 2.02, 6.80 |  |  |
+| 32 metadata | 9.14, 12.9, 18.0 | 1.28, 2.25, 5.97 |  |  |
+| 5 other | 12.2, 13.8, 16.0 | 1.73, 3.27, 10.1 |  |  |
+| 75 storage | 8.95, 12.6, 19.2 | 1.20, 2.33, 6.72 | 0.08, 0.13, 0.33 | 226, 871, 1,253 |
+
+### Phases
+
+Times are from the job's start, and tasks arrive until second 330.
+
+| Phase, in seconds | 50% of client hosts | 90% | Last | Long tail | Last host |
+| --- | --- | --- | --- | --- | --- |
+| Mounting, before the job | 8.27 | 10.21 | 12.54 | 2.32 | host 198 |
+| Started | 0.03 | 0.05 | 0.07 | 0.02 | host 142 |
+| Produced | 330.48 | 331.40 | 335.00 | 3.60 | host 144 |
+| Verified | 330.68 | 332.14 | 335.67 | 3.52 | host 144 |
+| Deleted | 331.46 | 333.24 | 336.73 | 3.49 | host 144 |
+
+### Single requests, and what tasks wait for
+
+"shared" is the one directory that a tenth of the tasks use. Calls below 1% of the time are left out.
+
+| Call | Per file | p50 (ms) | p99 | Longest | ms per file | Share of tasks' time |
+| --- | --- | --- | --- | --- | --- | --- |
+| stat | 6.75 | 1.31 | 50.1 | 1,505 | 25.6 | 16% |
+| rename | 0.90 | 16.4 | 141 | 1,982 | 21.1 | 13% |
+| write | 2.07 | 6.16 | 62.4 | 3,135 | 19.7 | 12% |
+| unlink | 0.90 | 15.1 | 119 | 1,970 | 19.1 | 12% |
+| create | 0.90 | 15.1 | 116 | 1,660 | 18.9 | 12% |
+| read | 1.17 | 2.82 | 86.0 | 3,488 | 9.71 | 6% |
+| stat_missing | 2.25 | 1.21 | 44.3 | 1,688 | 7.69 | 5% |
+| mkdir | 0.11 | 37.2 | 298 | 2,831 | 6.16 | 4% |
+| list | 0.11 | 22.7 | 306 | 2,851 | 4.56 | 3% |
+| rmdir | 0.11 | 25.3 | 198 | 1,187 | 4.19 | 3% |
+| shared_stat | 0.75 | 1.38 | 56.1 | 1,363 | 3.28 | 2% |
+| open | 1.03 | 1.09 | 40.1 | 1,166 | 3.20 | 2% |
+| shared_rename | 0.10 | 18.5 | 184 | 2,973 | 2.81 | 2% |
+| shared_create | 0.10 | 17.6 | 173 | 1,596 | 2.70 | 2% |
+| shared_unlink | 0.10 | 16.9 | 160 | 1,497 | 2.54 | 2% |
+| shared_stat_missing | 0.25 | 4.42 | 84.4 | 1,332 | 2.25 | 1% |
+| shared_write | 0.23 | 6.19 | 62.7 | 1,606 | 2.17 | 1% |
+| shared_list | 0.01 | 128 | 772 | 3,357 | 2.12 | 1% |
+
+| At the servers | Per file | Mean (ms) | p50 below | p99 below |
+| --- | --- | --- | --- | --- |
+| shard_journal_batch_seconds | 0.68 | 9.95 | 12.8 | 51.2 |
+| storage_append_seconds | 9.10 | 1.25 | 1.60 | 6.40 |
+| storage_commit_seconds | 8.98 | 1.14 | 1.60 | 6.40 |
+| map_commit_seconds | 0.00 | 15.1 | 25.6 | 51.2 |
+
+### What the machines did
+
+Shares of all cores, in the 300 s before the tasks stopped arriving. 90% of the hosts had finished 2 s later. The idle time of client hosts is spent waiting for
+the calls above, and that of servers waiting for requests.
+
+| Hosts | Computing | Sending | Disk code | Idle, disk pending | Idle | Steal | Busy: median, most | Steal: median, most | A thread waits for a core | Disk busy |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 96 client | 35% | 9% | 0% | 0% | 42% | 15% | 43%, 62% | 14%, 41% | 30%, 73% | 0%, 0% |
+| 32 metadata | 15% | 17% | 0% | 0% | 55% | 14% | 32%, 37% | 10%, 43% | 18%, 28% | 0%, 0% |
+| 5 other | 18% | 13% | 1% | 0% | 55% | 12% | 30%, 62% | 10%, 21% | 16%, 44% | 4%, 12% |
+| 75 storage | 11% | 11% | 5% | 2% | 60% | 11% | 29%, 37% | 11%, 36% | 15%, 21% | 40%, 54% |
+
+"load" is the benchmark with the kernel's side of its calls, and "other" is the tunnel. "Runnable" is time spent waiting for a core.
+At least 15% of the kernel threads' samples were the tunnel's virtual sockets, which this run still counted as computing.
+
+| Hosts, process | CPU ms per file | Runnable ms | Switches | user | network | disk | fuse | scheduling | memory | other_kernel |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| client, mount | 12.6 | 29.5 | 229 | 43% | 5% | 0% | 15% | 14% | 7% | 15% |
+| client, load | 3.67 | 11.3 | 149 | 14% | 1% | 0% | 73% | 1% | 1% | 11% |
+| client, kernel | 2.03 | 2.43 | 47.4 | 0% | 31% | 0% | 0% | 5% | 0% | 65% |
+| client, other | 4.85 | 6.85 | 84.2 | 26% | 55% | 0% | 0% | 11% | 3% | 5% |
+| metadata, metadata | 1.35 | 0.28 | 6.91 | 63% | 17% | 0% | 0% | 9% | 2% | 9% |
+| metadata, kernel | 0.62 | 1.14 | 20.2 | 0% | 50% | 0% | 0% | 5% | 0% | 45% |
+| metadata, other | 1.98 | 5.02 | 44.4 | 26% | 54% | 0% | 0% | 14% | 1% | 5% |
+| storage, storage | 3.59 | 1.46 | 37.1 | 41% | 13% | 21% | 0% | 11% | 7% | 7% |
+| storage, kernel | 2.36 | 2.98 | 104 | 0% | 27% | 30% | 0% | 5% | 0% | 38% |
+| storage, other | 4.01 | 2.24 | 66.9 | 24% | 57% | 0% | 0% | 13% | 1% | 4% |
+
+| Per file | Packets in | Out | Out, by cause | KiB out | Disk writes | KiB to disk |
+| --- | --- | --- | --- | --- | --- | --- |
+| client | 26.5 | 26.6 | to storage, data 11.0; to metadata, data 8.4; to storage, bare ACK 4.7; to metadata, bare ACK 1.7; to storage, SYN or FIN 0.6; to metadata, SYN or FIN 0.2 | 214 | 0.00 | 1.41 |
+| metadata | 15.9 | 17.9 | from metadata, data 10.1; from metadata, bare ACK 3.4; to storage, data 2.2; to metadata, data 0.8; to metadata, bare ACK 0.5; to storage, bare ACK 0.5; from metadata, SYN or FIN 0.3 | 18.6 | 0.02 | 0.51 |
+| storage | 20.8 | 18.5 | from storage, data 14.6; from storage, bare ACK 2.7; from storage, SYN or FIN 0.6; to map, data 0.3; to map, bare ACK 0.1; to metadata, data 0.1; to metadata, bare ACK 0.1 | 152 | 50.0 | 388 |
+
+| Server | Requests per file | By method |
+| --- | --- | --- |
+| storage | 10.8 | Append 9.10, ReadSegment 1.15, DeleteSegments 0.48, Ping 0.04 |
+| metadata | 10.9 | WatchMap 2.15, Remove 1.13, Create 1.11, CommitStream 1.00, Rename 1.00, Lookup 0.88, PollSession 0.81, ReadFeed 0.77, GetInode 0.56, ReadDirectory 0.22, GetShardLoad 0.21, ReleaseGrants 0.15, ProbeLink 0.13, RenewLeases 0.12, ConfirmWriter 0.12, Prepare 0.09, Finish 0.09, FindUnreferencedSegments 0.07, OpenSession 0.07, CloseSession 0.05, FetchState 0.05, AddSegments 0.04, FollowJournal 0.04 |
+| map | 0.44 | WatchMap 0.33, Heartbeat 0.09 |
+
+| Per metadata server and second | Least | Median | Most | Most over median |
+| --- | --- | --- | --- | --- |
+| rpc_requests_total | 1,704 | 2,760 | 3,273 | 1.19 |
+| metadata_mutations_total | 416 | 1,161 | 1,555 | 1.34 |
+| metadata_queries_total | 108 | 198 | 1,378 | 6.95 |
+
+### Why the last ones were last
+
+All hosts had the same work, and there was no fault. The last ones were **slower machines**: other virtual machines took their processors.
+
+| Client host | Verified at (s) | Files/s | p99 (ms) | Longest stall (s) | CPU test (ms) | Round trip (ms) | Busy | Steal | A thread waits for a core |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| host 141, median p99 | 330.72 | 83.4 | 107 | 1.94 | 12.6 | 3.80 | 38% | 16% | 24% |
+| host 186, high p99 | 331.41 | 83.2 | 1,745 | 24.5 | 11.8 | 1.77 | 39% | 27% | 42% |
+| host 203, high p99 | 330.79 | 87.8 | 789 | 23.0 | 14.7 | 3.23 | 57% | 19% | 55% |
+| host 180, high p99 | 333.15 | 82.8 | 717 | 17.4 | 12.9 | 6.80 | 54% | 34% | 73% |
+| host 200, high p99 | 332.15 | 83.0 | 646 | 13.8 | 13.3 | 1.68 | 43% | 22% | 41% |
+| host 144, last | 335.67 | 81.3 | 625 | 13.6 | 18.6 | 6.51 | 45% | 41% | 69% |
+| host 139, last | 334.17 | 82.4 | 202 | 4.58 | 15.9 | 3.54 | 57% | 18% | 55% |
+| host 145, last | 333.36 | 81.8 | 369 | 8.63 | 12.1 | 3.24 | 42% | 36% | 55% |
+| host 176, last | 333.25 | 82.3 | 221 | 3.89 | 11.4 | 1.72 | 39% | 23% | 38% |
+
+| Calls above 1 s | Count | Hosts | Longest (s) | At (s) | Its host meanwhile: busy, steal | The server host with most steal |
+| --- | --- | --- | --- | --- | --- | --- |
+| shared_list | 101 | 33 | 3.36 | 232 | host 186: 25%, 68% | host 12: 52% |
+| list | 88 | 8 | 2.85 | 227 | host 186: 28%, 70% | host 12: 53% |
+| write | 52 | 4 | 3.14 | 215 | host 186: 20%, 74% | host 7: 45% |
+| mkdir | 50 | 8 | 2.83 | 227 | host 186: 30%, 69% | host 12: 53% |
+| read | 42 | 9 | 3.49 | 231 | host 186: 26%, 68% | host 12: 52% |
+| rename | 19 | 4 | 1.98 | 237 | host 186: 26%, 67% | host 12: 49% |
+| shared_rename | 9 | 4 | 2.97 | 236 | host 186: 26%, 68% | host 12: 49% |
+| unlink | 8 | 3 | 1.97 | 237 | host 186: 27%, 67% | host 12: 49% |
+| stat | 7 | 2 | 1.13 | 262 | host 200: 20%, 75% | host 24: 50% |
+| create | 6 | 4 | 1.11 | 37.1 | host 203: 81%, 10% | host 1: 47% |
+
+For 15 of the 16 types of call, the longest came while its own host lost 65 to 75% of its time; the other host was 81% busy. No single call took more than 3.5 s.
+The stall of 24.5 s is a task's verification, about 110 calls in a row, on a host that had fallen behind. The median host's p99 was 107 ms.
+
+### Beyond the capacity
+
+At 21,000 files/s, client hosts were 95% busy or stolen, and the servers stayed half idle. The rate rose from 6,355 to 15,608 within 20 s of the measurement. Half of the hosts had
+finished 14 s after the last arrival, 90% after 28 s, and the last, with 54% steal, after 65 s. A listing of the shared directory took 2.2 s at the median and up to 35 s. `GetInode` rose
+from 0.6 to 1.5 requests per created file, so an overloaded mount also sends more.
+
+## One machine, e19df872
+
+4 metadata servers, 6 storage nodes and 8 mounts on 32 Xeon vCPUs, saturated for 30 s. **Compilers used 70% of the machine,** so only the costs per file are representative.
+
+| Item | Value |
+| --- | --- |
+| Time; limit | 12,904 files in 30 s; 2.5 s for three replicas at the disk's 1,038 MiB/s |
+| Produced, verified and deleted, after the last arrival | 1.2, 1.5 and 2.4 s |
+| Create to close: p50, p99 | 43, 228 ms |
+| Tasks' time | `stat` 52%, name changes 31%, `write` 9%, `open` and `read` 6% |
+| The machine | 87% computing, 1% sending, 1% disk code, 10% steal, no idle time |
+| CPU time and context switches per file | Mounts 4.9 ms and 178; their callers 1.4 and 149; storage nodes 2.4 and 43 |
+| Per file | 70 packets, 12 appends, 47 disk writes, 414 KiB to disk |
+
+## What to change
+
+Machines were busy, and the tail is the busiest of them, so each needs less to do:
+
+1. **Client hosts:** 378 context switches per file between mounts and callers. A quarter of a mount's samples are wake-ups and switches. Cached `stat` calls are 24% of the tasks' time.
+2. **Packets:** 65 per file, against 27 needed, cost 15 of the 35 ms. Fourteen are bare acknowledgements. Epochs, polls, feed reads and load samples are 4 of the shards' 11 requests.
+3. **Journal batches** take 10 ms, where a round trip and a sync take 3.4. Name changes are 48% of the tasks' time.
+4. **Disk writes:** 50 per file for 9 commits.
+5. **The shared directory's listing** is the slowest call, and the first to collapse.
