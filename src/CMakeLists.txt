@@ -34,7 +34,7 @@ add_module(shard epochfs_protocol epochfs_stream)
 
 add_module(feed epochfs_shard PkgConfig::libzstd)
 
-add_module(metadata epochfs_feed)
+add_module(metadata epochfs_feed absl::time)
 
 add_module(client epochfs_protocol epochfs_stream)
 

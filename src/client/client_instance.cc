@@ -143,6 +143,9 @@ Task<> ClientInstance::AnswerCheck(pb::Revocation check) {
     }
   } else if (check.check() == pb::Revocation::KERNEL_CACHE) {
     co_await UpdateKernelCache(check);
+  } else if (check.check() == pb::Revocation::SYNCHRONOUS_COMMITS) {
+    context_.synchronous_commits.RecordPending(GetShard(inode_id), check.pending_snapshot_id());
+    co_await file_writer_.CommitShardWrites(GetShard(inode_id));
   } else {
     co_await file_writer_.CommitAcknowledgedWrites(inode_id);
   }

@@ -2,6 +2,7 @@
 
 #include "client/activity_counters.h"
 #include "client/epoch_gate.h"
+#include "client/synchronous_commits.h"
 #include "map/map_follower.h"
 #include "map/reachability/silence_reporter.h"
 #include "protocol/hybrid_clock.h"
@@ -35,6 +36,7 @@ struct InstanceContext {
   EpochGate gate{map_follower, rpc.instance_id()};
   StorageClient storage{rpc, map_follower};
   HybridClock clock{runtime};
+  SynchronousCommits synchronous_commits;
   bool is_mount = false;
   std::optional<uint64_t> history_id;  // Of the instance's first map.
   // Whether a shard has served any instance of the client, whose caller may then hold inode ids.

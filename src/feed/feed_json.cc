@@ -93,6 +93,12 @@ void AppendRecord(ShardId shard_id, const pb::FeedRecord& record, std::string& o
   object.AddInteger("inode", record.inode());
   if (record.type() == pb::FeedRecord::ROLLBACK)
     object.AddInteger("previous_record", record.previous_record());
+  if (record.type() == pb::FeedRecord::SNAPSHOT) {
+    object.AddText("event", absl::AsciiStrToLower(
+                                pb::FeedRecord::SnapshotEvent_Name(record.snapshot_event())));
+    object.AddInteger("snapshot_id", record.snapshot_id());
+    object.AddText("snapshot", record.snapshot_name());
+  }
   object.AddArray("partitions", record.partitions(), AppendAttributes);
   if (record.parent() != 0) {
     object.AddInteger("parent", record.parent());

@@ -16,10 +16,15 @@ void ActiveShard::RegisterMethods(const ShardRoutes<ActiveShard>& routes) {
   NamespaceService::RegisterMethods(routes.Select(&ActiveShard::namespace_service_));
   QuotaService::RegisterMethods(routes.Select(&ActiveShard::quota_service_));
   QuotaAuthority::RegisterMethods(routes.Select(&ActiveShard::quota_authority_));
+  CutService::RegisterMethods(routes.Select(&ActiveShard::cut_service_));
+  ExclusionChecker::RegisterMethods(routes.Select(&ActiveShard::exclusion_checker_));
+  SnapshotReader::RegisterMethods(routes.Select(&ActiveShard::snapshot_reader_));
+  SnapshotAuthority::RegisterMethods(routes.Select(&ActiveShard::snapshot_authority_));
   FeedService::RegisterMethods(routes.Select(&ActiveShard::feed_service_));
 }
 
 Task<Status> ActiveShard::Start() {
+  CO_RETURN_IF_ERROR(co_await cuts_.LoadCuts());
   CO_RETURN_IF_ERROR(co_await feed_service_.Start());
   CO_RETURN_IF_ERROR(co_await sessions_.LoadSessions());
   CO_RETURN_IF_ERROR(co_await streams_.LoadWriteGrants(sessions_));
@@ -28,6 +33,7 @@ Task<Status> ActiveShard::Start() {
   CO_RETURN_IF_ERROR(co_await orphans_.LoadOrphans());
   CO_RETURN_IF_ERROR(co_await namespace_service_.Start());
   CO_RETURN_IF_ERROR(co_await quota_authority_.Start());
+  CO_RETURN_IF_ERROR(co_await snapshot_authority_.Start());
   evictor_.Start();
   background_tasks_.Spawn(monitor_.Run());
   background_tasks_.Spawn(unclosed_files_.Run());
@@ -36,6 +42,8 @@ Task<Status> ActiveShard::Start() {
   background_tasks_.Spawn(deletions_.Run());
   background_tasks_.Spawn(compactor_.Run());
   background_tasks_.Spawn(purger_.Run());
+  background_tasks_.Spawn(cut_purger_.Run());
+  background_tasks_.Spawn(exclusion_checker_.Run());
   background_tasks_.Spawn(pool_usage_.Run());
   background_tasks_.Spawn(CountExistingInodes(shard_));
   co_return Status{};
@@ -45,6 +53,7 @@ void ActiveShard::ReportProblems(pb::ShardReport& report) {
   monitor_.AddProblems(report);
   evictor_.AddProblems(report);
   feed_service_.AddProblems(report);
+  snapshot_authority_.AddProblems(report);
 }
 
 }  // namespace epochfs

@@ -14,6 +14,11 @@
 #include "metadata/sessions/evictor.h"
 #include "metadata/sessions/session_monitor.h"
 #include "metadata/sessions/session_service.h"
+#include "metadata/snapshots/cut_purger.h"
+#include "metadata/snapshots/cut_service.h"
+#include "metadata/snapshots/exclusion_checker.h"
+#include "metadata/snapshots/snapshot_authority.h"
+#include "metadata/snapshots/snapshot_reader.h"
 
 namespace epochfs {
 
@@ -33,6 +38,7 @@ class ActiveShard : public ShardServices {
 
  private:
   const ShardContext& shard_;
+  CutTable cuts_{shard_.runtime, shard_.store};
   InodeTable inodes_{shard_.runtime};
   CapabilityTable capabilities_{shard_.runtime, shard_.map(), shard_.takeover_epoch,
                                 shard_.grant_budget_bytes};
@@ -71,6 +77,12 @@ class ActiveShard : public ShardServices {
   QuotaAuthority quota_authority_{shard_};
   SpaceUsageService space_usage_service_{shard_, executor_, pool_usage_, quota_authority_.quotas()};
   FeedService feed_service_{shard_, [this] { return inodes_.locks().ApplyDecisions({}); }};
+  CutService cut_service_{shard_, cuts_, sessions_, capabilities_.holder_checks(),
+                          [this] { return namespace_service_.FinishCrossShardChanges(); }};
+  CutPurger cut_purger_{shard_, cuts_, deletions_};
+  ExclusionChecker exclusion_checker_{shard_, cuts_, deletions_};
+  SnapshotReader snapshot_reader_{shard_, executor_};
+  SnapshotAuthority snapshot_authority_{shard_, executor_};
   TaskScope background_tasks_;
 };
 

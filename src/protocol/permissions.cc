@@ -120,6 +120,8 @@ void ApplyAttributeChanges(const pb::Credentials& caller, const pb::AttributeCha
     if (!MayKeepSetgid(caller, attributes)) permissions &= ~S_ISGID;
     attributes.set_mode((attributes.mode() & S_IFMT) | permissions);
   }
+  if (changes.has_is_excluded_from_snapshots())
+    attributes.set_is_excluded_from_snapshots(changes.is_excluded_from_snapshots());
   if (changes.is_atime_now()) attributes.set_atime_ns(time_ns);
   if (changes.is_mtime_now() || HasContentChange(changes)) attributes.set_mtime_ns(time_ns);
   if (changes.has_atime_ns()) attributes.set_atime_ns(changes.atime_ns());

@@ -102,6 +102,8 @@ class Transaction {
   virtual Status AddFeedRecord(pb::FeedRecord record) = 0;
   // The same admission for a body that stores more but has no feed record.
   virtual Status ReserveSpace() = 0;
+  // The same for a removal that does not shrink the checkpoint, whatever the body has declared.
+  virtual Status ReserveNameRemovalSpace() = 0;
   // The same for a body that only replaces a value, any number of times. Fails only with kRetry.
   virtual Status ReserveOverwriteSpace() = 0;
   // The same for a body that starts a copy to free file data. No pool's full flag refuses it.
@@ -136,6 +138,16 @@ class Transaction {
   pb::Caller caller_;
 };
 
+// Runs the bodies of a ShardStore, possibly on a Transaction that wraps the store's.
+class BodyRunner {
+ public:
+  virtual Status RunBody(Transaction& transaction,
+                         absl::FunctionRef<Status(Transaction&)> body) = 0;
+
+ protected:
+  ~BodyRunner() = default;
+};
+
 // Exists while this process is active for the shard. When that ends, the tasks that use it are
 // cancelled, so they need no error path for a failover.
 class ShardStore {
@@ -155,6 +167,9 @@ class ShardStore {
 
   // Returns the recent mean time until the journal acknowledges a write.
   virtual Duration GetCommitLatency() const = 0;
+
+  // Each later run of a body goes through `runner`, unless that is nullptr.
+  virtual void SetBodyRunner(BodyRunner* runner) = 0;
 };
 
 }  // namespace epochfs

@@ -51,7 +51,12 @@ std::vector<pb::Extent> FileLayout::FindExtents(uint64_t offset, uint64_t length
   return merged.GetExtents();
 }
 
-void FileLayout::AddWrite(const pb::Extent& extent, int64_t mtime_ns) {
+void FileLayout::AddWrite(const pb::Extent& extent, int64_t mtime_ns, bool is_hidden) {
+  if (is_hidden) {
+    uncommitted_.hidden_extents.push_back(extent);
+    uncommitted_.hidden_mtime_ns = mtime_ns;
+    return;
+  }
   uncommitted_.extents.Insert(extent);
   uncommitted_.end_offset = std::max(uncommitted_.end_offset, GetEndOffset(extent));
   uncommitted_.byte_count += extent.length();
@@ -69,14 +74,22 @@ void FileLayout::AdjustAttributes(pb::Attributes& attributes) const {
   }
 }
 
+std::vector<pb::Extent> FileLayout::Writes::ListAllExtents() const {
+  if (hidden_extents.empty()) return extents.GetExtents();
+  ExtentMap merged = extents;
+  for (const pb::Extent& extent : hidden_extents) merged.Insert(extent);
+  return merged.GetExtents();
+}
+
 void FileLayout::StartCommit(pb::CommitStreamRequest& request) {
   committing_ = std::exchange(uncommitted_, {});
-  for (const pb::Extent& extent : committing_.extents.GetExtents()) *request.add_extents() = extent;
-  request.set_mtime_ns(committing_.mtime_ns);
+  for (const pb::Extent& extent : committing_.ListAllExtents()) *request.add_extents() = extent;
+  request.set_mtime_ns(committing_.hidden_extents.empty() ? committing_.mtime_ns
+                                                          : committing_.hidden_mtime_ns);
 }
 
 void FileLayout::MergeCommit() {
-  for (const pb::Extent& extent : committing_.extents.GetExtents()) committed_.Insert(extent);
+  for (const pb::Extent& extent : committing_.ListAllExtents()) committed_.Insert(extent);
 }
 
 }  // namespace epochfs

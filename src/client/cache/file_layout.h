@@ -22,8 +22,13 @@ class FileLayout {
   // Returns the extents in a range whose committed mapping is known.
   std::vector<pb::Extent> FindExtents(uint64_t offset, uint64_t length) const;
 
-  void AddWrite(const pb::Extent& extent, int64_t mtime_ns);
-  size_t uncommitted_extent_count() const { return uncommitted_.extents.extent_count(); }
+  // A write that `is_hidden` takes effect only with its commit. It must be so while
+  // has_uncommitted_hidden_write().
+  void AddWrite(const pb::Extent& extent, int64_t mtime_ns, bool is_hidden = false);
+  bool has_uncommitted_hidden_write() const { return !uncommitted_.hidden_extents.empty(); }
+  size_t uncommitted_extent_count() const {
+    return uncommitted_.extents.extent_count() + uncommitted_.hidden_extents.size();
+  }
   // Adds the effect of the writes whose commit is not confirmed.
   void AdjustAttributes(pb::Attributes& attributes) const;
   // Puts the uncommitted writes into `request`. They stay visible until FinishCommit.
@@ -34,10 +39,15 @@ class FileLayout {
 
  private:
   struct Writes {
+    // Returns the mapping after all writes, hidden or not.
+    std::vector<pb::Extent> ListAllExtents() const;
+
     ExtentMap extents;
     uint64_t end_offset = 0;
     uint64_t byte_count = 0;
     int64_t mtime_ns = 0;
+    std::vector<pb::Extent> hidden_extents;  // Of later writes, in their order.
+    int64_t hidden_mtime_ns = 0;
   };
 
   ExtentMap committed_;  // A known hole is an extent with segment_id 0.

@@ -51,6 +51,7 @@ FileStream::FileStream(InstanceContext& context, ShardSession& session, InodeCac
       release_pages_(release_pages),
       writer_(context.storage, *this, id_, {grant.segments().begin(), grant.segments().end()}) {
   writer_.EnableHedging();
+  context.synchronous_commits.RecordPending(GetShard(inode_->id), grant.pending_snapshot_id());
   if (grant.has_reserved_bytes()) fillable_bytes_ = reserved_bytes_ = grant.reserved_bytes();
 }
 
@@ -190,9 +191,13 @@ Task<Result<uint64_t>> FileStream::Write(std::optional<uint64_t> offset, WriteDa
   completed_sequence_ = write.sequence;
   if (is_shared_)
     co_return co_await CommitSharedWrite(write, /*is_append=*/!offset, is_end_required);
-  for (const pb::Extent& extent : write.extents) inode_->layout.AddWrite(extent, write.mtime_ns);
+  // A snapshot must have every write that an application has seen.
+  const bool is_hidden = context_.synchronous_commits.GetPendingId(GetShard(inode_->id)) != 0 ||
+                         inode_->layout.has_uncommitted_hidden_write();
+  for (const pb::Extent& extent : write.extents)
+    inode_->layout.AddWrite(extent, write.mtime_ns, is_hidden);
   if (!commit_timer_.is_armed()) ScheduleCommit();
-  if (should_commit) co_await CommitAcknowledgedWrites(/*should_close=*/false);
+  if (should_commit || is_hidden) co_await CommitAcknowledgedWrites(/*should_close=*/false);
   co_return stream_offset;
 }
 
@@ -287,6 +292,7 @@ Task<> FileStream::CommitAcknowledgedWrites(bool should_close, std::optional<uin
     for (const SegmentId segment_id : writer_.GetUnusedSegments())
       request.add_unused_segments(ToInteger(segment_id));
   }
+  request.set_pending_snapshot_id(context_.synchronous_commits.GetPendingId(GetShard(inode_->id)));
   inode_->layout.StartCommit(request);
   inode_->version_before_commit = inode_->attributes.version();
 
@@ -301,6 +307,8 @@ Task<> FileStream::CommitAcknowledgedWrites(bool should_close, std::optional<uin
     reply = co_await session_.Mutate(metadata_methods::kCommitStream, request);
   }
 
+  context_.synchronous_commits.RecordFinished(GetShard(inode_->id),
+                                              reply->message.finished_snapshot_id());
   const uint64_t content_version = inode_->attributes.content_version();
   for (const pb::Attributes& attributes : reply->message.header().changed_inodes()) {
     if (request.extents_size() > 0 && attributes.content_version() == content_version + 1) {

@@ -311,6 +311,17 @@ Task<> FileWriter::CommitAcknowledgedWrites(InodeId inode_id) {
     co_await stream->CommitAcknowledgedWrites(/*should_close=*/false);
 }
 
+Task<> FileWriter::CommitShardWrites(ShardId shard_id) {
+  std::vector<InodeId> inode_ids;
+  for (auto entry = streams_.lower_bound(MakeInodeId(shard_id, 0));
+       entry != streams_.end() && GetShard(entry->first) == shard_id; ++entry) {
+    inode_ids.push_back(entry->first);
+  }
+  TaskScope commits;
+  for (const InodeId inode_id : inode_ids) commits.Spawn(CommitAcknowledgedWrites(inode_id));
+  co_await commits.Join();
+}
+
 std::optional<pb::StreamPosition> FileWriter::GetNextCommitPosition(InodeId inode_id) const {
   const std::shared_ptr<FileStream> stream = FindStream(inode_id);
   return stream ? stream->GetNextCommitPosition() : std::nullopt;

@@ -47,6 +47,8 @@ class FileWriter {
   Task<> CommitWrites(InodeId inode_id);
   // See FileStream.
   Task<> CommitAcknowledgedWrites(InodeId inode_id);
+  // The same for all files of a shard.
+  Task<> CommitShardWrites(ShardId shard_id);
   std::optional<pb::StreamPosition> GetNextCommitPosition(InodeId inode_id) const;
 
   // Starts to close the file's stream, if it has one.

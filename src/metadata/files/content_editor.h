@@ -15,7 +15,7 @@ class ContentEditor {
         deletions_(deletions),
         attributes_(*inode.mutable_attributes()),
         content_(*inode.mutable_content()),
-        segments_(transaction, content_) {}
+        segments_(transaction, content_, InodeId{attributes_.inode()}) {}
 
   // Maps the range of `extent`, whose segment must be registered, and extends the file to its end.
   // It must not overlap the removed_range.

@@ -57,8 +57,8 @@ Result<DeletionQueue::Batch> DeletionQueue::ReadBatch(Transaction& transaction) 
         batch.row_ids.push_back(DecodeKey(key));
         batch.merged.mutable_segments()->MergeFrom(deletion.segments());
         if (deletion.extent_partition() != 0) {
-          batch.extent_partitions.emplace_back(deletion.extent_partition(),
-                                               InodeId{deletion.truncated_inode()});
+          batch.extent_partitions.push_back(
+              {DecodeKey(key), deletion.extent_partition(), InodeId{deletion.truncated_inode()}});
         }
         batch.is_full =
             batch.merged.segments().size() + batch.extent_partitions.size() >= kMaxSegmentBatchSize;
@@ -77,7 +77,7 @@ Task<Status> DeletionQueue::ProcessBatch() {
   has_backlog_ = batch.is_full;
   request_interval_ = std::clamp(has_backlog_ ? request_interval_ / 2 : request_interval_ * 2,
                                  kMinRequestInterval, kMaxRequestInterval);
-  if (batch.row_ids.empty()) co_return Status{};
+  if (batch.row_ids.empty()) co_return RewindToRefusedRows();
   shard_.runtime.ReachTracePoint("deletion.batch_read");
 
   std::vector<SegmentLocation> segments;
@@ -86,8 +86,17 @@ Task<Status> DeletionQueue::ProcessBatch() {
   }
   const Status status = co_await DeleteFromStorage(std::move(segments));
   if (status) kDeletedCount.Increment(batch.merged.segments_size());
-  for (const auto& [extent_partition, inode_id] : batch.extent_partitions) {
-    CO_RETURN_IF_ERROR(co_await DeleteExtentPartition(extent_partition, inode_id));
+  const uint64_t end_row_id = batch.row_ids.back() + 1;
+  for (const auto& [row_id, extent_partition, inode_id] : batch.extent_partitions) {
+    const Status partition_status = co_await DeleteExtentPartition(extent_partition, inode_id);
+    if (!HasErrorCode(partition_status, ErrorCode::kNoSpace)) {
+      CO_RETURN_IF_ERROR(partition_status);
+      continue;
+    }
+    // Its undo rows do not fit. It must not block the later rows, which may free that space.
+    shard_.runtime.ReachTracePoint("deletion.partition_refused");
+    std::erase(batch.row_ids, row_id);
+    first_refused_row_id_ = std::min(first_refused_row_id_.value_or(row_id), row_id);
   }
 
   CO_RETURN_IF_ERROR(co_await shard_.store.Execute([&](Transaction& transaction) {
@@ -98,8 +107,16 @@ Task<Status> DeletionQueue::ProcessBatch() {
     if (!status) EnqueueDeletion(transaction, batch.merged);
     return Status{};
   }));
-  next_row_id_ = batch.row_ids.back() + 1;
-  co_return status;
+  next_row_id_ = end_row_id;
+  const Status refusal_status = RewindToRefusedRows();
+  co_return status ? refusal_status : status;
+}
+
+Status DeletionQueue::RewindToRefusedRows() {
+  if (has_backlog_ || !first_refused_row_id_) return {};
+  next_row_id_ = *std::exchange(first_refused_row_id_, std::nullopt);
+  return MakeError(ErrorCode::kNoSpace, "row_id={} needs space to preserve extents for a snapshot",
+                   next_row_id_);
 }
 
 Task<Status> DeletionQueue::DeleteFromStorage(std::vector<SegmentLocation> segments) const {
@@ -127,7 +144,7 @@ Task<Status> DeletionQueue::DeleteExtentPartition(uint64_t extent_partition,
       RETURN_IF_ERROR(transaction.ReserveSpace());
       ASSIGN_OR_RETURN(
           extents, ListExtents(transaction, content, offset, UINT64_MAX, kExtentsPerTransaction));
-      SegmentLedger ledger(transaction, content);
+      SegmentLedger ledger(transaction, content, truncated_inode_id);
       for (const pb::Extent& extent : extents) RETURN_IF_ERROR(ledger.RemoveReference(extent));
       for (const pb::Extent& extent : extents) DeleteExtent(transaction, content, extent);
       if (truncated_inode_id != InodeId{}) {

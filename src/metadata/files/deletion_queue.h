@@ -24,15 +24,22 @@ class DeletionQueue {
   static constexpr Duration kMinRequestInterval = 10us;
   static constexpr Duration kMaxRequestInterval = 8ms;
 
+  struct PartitionRow {
+    uint64_t row_id;
+    uint64_t extent_partition;
+    InodeId truncated_inode_id;
+  };
   struct Batch {
     std::vector<uint64_t> row_ids;
-    pb::StoredDeletion merged;                                    // The segments of all rows.
-    std::vector<std::pair<uint64_t, InodeId>> extent_partitions;  // With truncated_inode.
+    pb::StoredDeletion merged;  // The segments of all rows.
+    std::vector<PartitionRow> extent_partitions;
     bool is_full = false;
   };
 
   Result<Batch> ReadBatch(Transaction& transaction) const;
   Task<Status> ProcessBatch();
+  // At the end of the queue, returns to the first row that lacked space, and fails with kNoSpace.
+  Status RewindToRefusedRows();
   Task<Status> DeleteFromStorage(std::vector<SegmentLocation> segments) const;
   Task<Status> DeleteExtentPartition(uint64_t extent_partition, InodeId truncated_inode_id);
   Status AddGarbage(Transaction& transaction, InodeId inode_id, uint64_t garbage_bytes);
@@ -42,6 +49,7 @@ class DeletionQueue {
   GarbageHandler on_garbage_;
   // Skipping the processed rows keeps a scan from reading their tombstones.
   uint64_t next_row_id_ = 0;
+  std::optional<uint64_t> first_refused_row_id_;
   bool may_have_rows_ = true;
   bool has_backlog_ = false;
   // Between the requests to two nodes. It bounds the request rate, so that batches grow with the

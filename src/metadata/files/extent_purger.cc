@@ -98,7 +98,7 @@ Status ExtentPurger::PurgePage(Transaction& transaction, InodeId inode_id) {
     ASSIGN_OR_RETURN(const std::vector<pb::Extent> extents,
                      ListExtents(transaction, content, range.begin_offset(), range.end_offset(),
                                  kExtentsPerTransaction));
-    SegmentLedger ledger(transaction, content);
+    SegmentLedger ledger(transaction, content, inode_id);
     for (const pb::Extent& extent : extents) {
       RETURN_IF_ERROR(ledger.RemoveReference(extent));
       DeleteExtent(transaction, content, extent);

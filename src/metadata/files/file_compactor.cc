@@ -60,6 +60,20 @@ Status RecountGarbage(Transaction& transaction, pb::StoredInode& inode) {
   return {};
 }
 
+// Removes the extents whose copy would free nothing, because a snapshot has their segment. Returns
+// whether there was any.
+Result<bool> SkipRetainedSegments(Transaction& transaction, pb::StoredInode& inode,
+                                  std::vector<pb::Extent>& extents) {
+  SegmentLedger ledger(transaction, *inode.mutable_content());
+  std::vector<pb::Extent> remaining_extents;
+  for (const pb::Extent& extent : extents) {
+    ASSIGN_OR_RETURN(const auto* usage, ledger.GetUsage(SegmentId{extent.segment_id()}));
+    if (!IsSegmentInSnapshot(transaction, *usage)) remaining_extents.push_back(extent);
+  }
+  extents.swap(remaining_extents);
+  return extents.size() < remaining_extents.size();
+}
+
 void AddToRuns(std::vector<std::vector<pb::Extent>>& runs, const pb::Extent& extent) {
   if (runs.empty() || GetEndOffset(runs.back().back()) != extent.offset()) runs.emplace_back();
   runs.back().push_back(extent);
@@ -326,7 +340,12 @@ Task<Result<uint64_t>> FileCompactor::SurveyFile(InodeId inode_id, GarbageSurvey
 Task<Status> FileCompactor::MoveExtents(InodeId inode_id, uint64_t& content_version,
                                         std::vector<pb::Extent> extents) {
   CO_RETURN_IF_ERROR(co_await shard_.store.Execute([&](Transaction& transaction) -> Status {
-    RETURN_IF_ERROR(LoadIdleFile(transaction, inode_id, content_version));
+    ASSIGN_OR_RETURN(pb::StoredInode inode, LoadIdleFile(transaction, inode_id, content_version));
+    if (IsPoolFull()) {
+      ASSIGN_OR_RETURN(const bool has_skipped, SkipRetainedSegments(transaction, inode, extents));
+      if (has_skipped) failed_ids_.insert(inode_id);  // The snapshot may be deleted.
+      if (extents.empty()) return {};
+    }
     RETURN_IF_ERROR(transaction.ReserveReclamationSpace());
     StreamTable::OpenShardStream(transaction, kCompactionStreamId);
     return {};

@@ -5,6 +5,7 @@
 
 #include "metadata/files/inode_describer.h"
 #include "metadata/tables/link_table.h"
+#include "metadata/versions/preserving_transaction.h"
 #include "protocol/directory_partition.h"
 #include "protocol/metadata_methods.h"
 #include "protocol/permissions.h"
@@ -227,6 +228,8 @@ Task<Result<pb::CommitStreamResponse>> FileService::CommitStream(
     }
     ASSIGN_OR_RETURN(pb::StoredStream stream, StreamTable::LoadStream(transaction, stream_id));
     ASSIGN_OR_RETURN(pb::StoredInode inode, inodes_.Load(transaction, inode_id, LockMode::kNone));
+    if (request.pending_snapshot_id() != GetPendingSnapshotId(transaction))
+      response.set_finished_snapshot_id(request.pending_snapshot_id());
     if (request.is_append()) response.set_append_offset(inode.attributes().size());
     RETURN_IF_ERROR(
         streams_.CommitStream(transaction, request, pb::FeedRecord::CLOSED, stream, inode));

@@ -15,6 +15,8 @@ namespace {
 
 constexpr uint32_t kFirstExtentCount = 32;
 
+}  // namespace
+
 Status DescribeExtents(Transaction& transaction, const pb::FileContent& content,
                        std::optional<uint64_t> extents_offset, uint32_t page_size,
                        pb::InodeState& state) {
@@ -35,8 +37,6 @@ Status DescribeExtents(Transaction& transaction, const pb::FileContent& content,
   MaskUnreadableRanges(content, state);
   return {};
 }
-
-}  // namespace
 
 Status DescribeInode(Transaction& transaction, CapabilityTable& capabilities,
                      RequestContext& request, const pb::StoredInode& inode, pb::InodeState& state,

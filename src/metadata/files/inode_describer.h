@@ -17,6 +17,11 @@ Status DescribeInode(Transaction& transaction, CapabilityTable& capabilities,
                      std::optional<uint64_t> extents_offset = std::nullopt,
                      uint32_t extent_page_size = 0);
 
+// The part of DescribeInode that adds the extents.
+Status DescribeExtents(Transaction& transaction, const pb::FileContent& content,
+                       std::optional<uint64_t> extents_offset, uint32_t page_size,
+                       pb::InodeState& state);
+
 // Returns whether DescribeInode would wait for a revocation.
 bool HasOtherExclusiveWriter(CapabilityTable& capabilities, InstanceId requester_id,
                              InodeId inode_id);

@@ -18,7 +18,7 @@ Partition GetSegmentPartition(SegmentId segment_id) {
   return {Table::kSegment, ToInteger(segment_id)};
 }
 
-bool IsNeeded(const pb::SegmentUsage& usage) {
+bool IsInUse(const pb::SegmentUsage& usage) {
   return usage.is_registered() || usage.referenced_bytes() > 0;
 }
 
@@ -123,11 +123,29 @@ Result<uint64_t> SegmentLedger::SumGarbageBytes(std::span<const pb::Extent> exte
   return garbage_bytes;
 }
 
+Status SegmentLedger::PassToPreviousSnapshot(const RetainedSegment& segment) {
+  is_passing_segments_ = true;
+  ASSIGN_OR_RETURN(pb::SegmentUsage * usage, GetUsage(segment.segment_id));
+  const uint64_t snapshot_id = usage->retaining_snapshot_id();
+  EndRetention(transaction_, *usage);
+  TryRetainSegment(transaction_, *usage, segment.inode_id, snapshot_id);
+  return {};
+}
+
+bool SegmentLedger::UpdateRetention(pb::SegmentUsage& usage) {
+  if (IsInUse(usage)) {
+    EndRetention(transaction_, usage);  // Its next release lists it under the newest snapshot.
+    return true;
+  }
+  return usage.retaining_snapshot_id() != 0 ||
+         (!is_passing_segments_ && TryRetainSegment(transaction_, usage, inode_id_));
+}
+
 pb::StoredDeletion SegmentLedger::FlushChanges() {
   pb::StoredDeletion deletion;
   std::ranges::sort(unused_segment_ids_);
-  const auto try_release = [&](const pb::SegmentUsage& usage) {
-    if (IsNeeded(usage)) return false;
+  const auto try_release = [&](pb::SegmentUsage& usage) {
+    if (UpdateRetention(usage)) return false;
     if (!std::ranges::binary_search(unused_segment_ids_, SegmentId{usage.segment_id()})) {
       pb::SegmentUsage& segment = *deletion.add_segments();
       segment.set_segment_id(usage.segment_id());
@@ -136,8 +154,13 @@ pb::StoredDeletion SegmentLedger::FlushChanges() {
     return true;
   };
   auto& embedded = *content_.mutable_embedded_segments();
-  embedded.erase(std::remove_if(embedded.begin(), embedded.end(), try_release), embedded.end());
-  for (const auto& [segment_id, usage] : std::exchange(rows_, {})) {
+  for (auto usage = embedded.begin(); usage != embedded.end();) {
+    const bool is_released = try_release(*usage);
+    const bool is_retained = usage->retaining_snapshot_id() != 0;  // It may outlive the inode.
+    if (is_retained) rows_[SegmentId{usage->segment_id()}] = *usage;
+    usage = is_released || is_retained ? embedded.erase(usage) : std::next(usage);
+  }
+  for (auto& [segment_id, usage] : std::exchange(rows_, {})) {
     if (try_release(usage)) {
       transaction_.Delete(GetSegmentPartition(segment_id), "");
     } else {

@@ -6,6 +6,7 @@
 
 #include <span>
 
+#include "metadata/versions/retained_segments.h"
 #include "proto/stored_file.pb.h"
 #include "shard/shard_store.h"
 
@@ -24,8 +25,9 @@ uint64_t GetGarbageBytes(const pb::SegmentUsage& usage);
 // The segment usage of one file, as one transaction changes it. Maintains shadowed_bytes.
 class SegmentLedger {
  public:
-  SegmentLedger(Transaction& transaction, pb::FileContent& content)
-      : transaction_(transaction), content_(content) {}
+  // Without `inode_id`, a snapshot retains the released segments even if it excludes the file.
+  SegmentLedger(Transaction& transaction, pb::FileContent& content, InodeId inode_id = {})
+      : transaction_(transaction), content_(content), inode_id_(inode_id) {}
 
   void RegisterSegment(const pb::SegmentGrant& grant);
   // A segment that `is_unused` and has no reference needs no deletion from storage.
@@ -35,8 +37,11 @@ class SegmentLedger {
   Status AddReference(const pb::Extent& extent);
   Status RemoveReference(const pb::Extent& extent);
   void MoveEmbeddedSegmentsToRows();
-  // Returns nullptr if the segment is neither registered nor referenced. The pointer is valid until
-  // the next call.
+  // Passes a retained segment to the snapshot before the one that lists it, or else releases it.
+  // The ledger must make no other kind of change.
+  Status PassToPreviousSnapshot(const RetainedSegment& segment);
+  // Returns nullptr unless the segment is registered, referenced or retained. The pointer is valid
+  // until the next call.
   Result<pb::SegmentUsage*> FindUsage(SegmentId segment_id);
   // The same, but fails with kCorrupt instead.
   Result<pb::SegmentUsage*> GetUsage(SegmentId segment_id);
@@ -50,8 +55,13 @@ class SegmentLedger {
   // Applies `change`, and adds its effect on the segment's garbage to shadowed_bytes.
   Status ChangeUsage(SegmentId segment_id, absl::FunctionRef<void(pb::SegmentUsage&)> change);
 
+  // Starts or ends a snapshot's retention of the segment. Returns whether its usage must be kept.
+  bool UpdateRetention(pb::SegmentUsage& usage);
+
   Transaction& transaction_;
   pb::FileContent& content_;
+  InodeId inode_id_;
+  bool is_passing_segments_ = false;
   absl::btree_map<SegmentId, pb::SegmentUsage> rows_;
   absl::InlinedVector<SegmentId, kEmbeddedSegmentCount> unused_segment_ids_;
 };

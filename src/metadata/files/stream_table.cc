@@ -10,6 +10,7 @@
 #include "metadata/sessions/session_table.h"
 #include "metadata/tables/inode_table.h"
 #include "metadata/tables/link_table.h"
+#include "metadata/versions/preserving_transaction.h"
 #include "protocol/limits.h"
 #include "shard/keys.h"
 
@@ -234,6 +235,7 @@ void StreamTable::OpenStream(Transaction& transaction, GrantHolder& holder,
   const Epoch barrier_epoch = capabilities_.GetBarrierEpoch(Epoch{inode.content().barrier_epoch()});
   grant.set_capability(capability);
   grant.set_stream_id(stream_id);
+  grant.set_pending_snapshot_id(GetPendingSnapshotId(transaction));
   grant.set_barrier_epoch(ToInteger(barrier_epoch));
   transaction.OnCommit([this, &holder, inode_id, capability, stream_id, barrier_epoch] {
     capabilities_.ReportGrant(holder, inode_id, barrier_epoch);

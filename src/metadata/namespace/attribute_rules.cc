@@ -165,6 +165,10 @@ void SetCreationTime(pb::Attributes& attributes, int64_t time_ns) {
 
 Status CheckAttributeChanges(const pb::Credentials& caller, const pb::Attributes& attributes,
                              const pb::AttributeChanges& changes, bool is_open_for_writing) {
+  if (changes.has_is_excluded_from_snapshots()) {
+    RETURN_IF_ERROR(CheckDirectoryAccess(caller, attributes, F_OK));
+    RETURN_IF_ERROR(CheckOwnerRights(caller, attributes));
+  }
   if (HasContentChange(changes)) {
     RETURN_IF_ERROR(CheckContentChange(attributes, changes));
     if (!is_open_for_writing) RETURN_IF_ERROR(CheckAccess(caller, attributes, W_OK));

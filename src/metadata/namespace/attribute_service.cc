@@ -9,6 +9,7 @@
 #include "metadata/namespace/attribute_rules.h"
 #include "metadata/tables/link_table.h"
 #include "metadata/tables/xattr_table.h"
+#include "metadata/versions/retained_segments.h"
 #include "protocol/acl.h"
 #include "protocol/directory_partition.h"
 #include "protocol/permissions.h"
@@ -128,6 +129,7 @@ Task<Result<pb::InodeResponse>> AttributeService::SetAttributes(Coordinator& coo
           UnclosedFiles::RecordChange(transaction, capabilities_, context.instance_id(), inode_id,
                                       StreamId{stream != nullptr ? stream->sequence : 0}));
     }
+    if (changes.is_excluded_from_snapshots()) RecordExclusionUse(transaction);
     const std::pair old_owner(attributes.uid(), attributes.gid());
     ApplyAttributeChanges(context.credentials(), changes, record.time_ns(), attributes);
     StoreChangedInode(transaction, inode, record);

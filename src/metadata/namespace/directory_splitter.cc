@@ -6,6 +6,7 @@
 #include "metadata/peers/cross_shard_methods.h"
 #include "metadata/tables/directory_table.h"
 #include "metadata/transactions/coordinator.h"
+#include "metadata/versions/preserving_transaction.h"
 #include "protocol/directory_partition.h"
 #include "runtime/for_each.h"
 
@@ -95,6 +96,7 @@ Task<Status> DirectorySplitter::Start() {
                       co_await LoadPartition<pb::EntryBatch>(context_.store, kBatchPartition));
   for (const auto& [key, batch] : rows) {
     context_.runtime.ReachTracePoint("split.resumed");
+    if (batch.last_cookie() != 0) undelivered_sources_.insert(InodeId{DecodeKey(key)});
     tasks_.Spawn(RunSplit(InodeId{DecodeKey(key)}, batch.min_key(), std::nullopt));
   }
   co_return {};
@@ -181,8 +183,10 @@ Task<Status> DirectorySplitter::CreatePartition(InodeId source, uint64_t min_key
 Task<Status> DirectorySplitter::MoveEntries(InodeId source) {
   for (bool is_delivered = false;; is_delivered = true) {
     std::optional<pb::EntryBatch> batch;
+    pb::ReceiveEntriesRequest request;
     CO_RETURN_IF_ERROR(co_await context_.store.Execute([&](Transaction& transaction) -> Status {
       if (is_delivered) RETURN_IF_ERROR(StoreNextBatch(transaction, source));
+      request.set_source_cut_id(GetLastCutId(transaction));
       ASSIGN_OR_RETURN(batch,
                        GetMessage<pb::EntryBatch>(transaction, kBatchPartition, EncodeKey(source)));
       return {};
@@ -192,12 +196,13 @@ Task<Status> DirectorySplitter::MoveEntries(InodeId source) {
     context_.runtime.ReachTracePoint("split.moved");
     kMovedEntryCount.Increment(batch->entries_size());
     const ShardId target_shard = GetShard(InodeId{batch->partition()});
-    pb::ReceiveEntriesRequest request;
     *request.mutable_batch() = *std::move(batch);
     request.set_source_shard(ToInteger(context_.shard_id));
     request.set_source_record(context_.feed_buffer.last_record());
     CO_RETURN_IF_ERROR(
         co_await CallPeerShard(context_, target_shard, kReceiveEntries, std::move(request)));
+    undelivered_sources_.erase(source);
+    batch_delivered_.NotifyAll();
     context_.runtime.ReachTracePoint("split.delivered");
   }
   context_.runtime.ReachTracePoint("split.finished");
@@ -227,8 +232,15 @@ Status DirectorySplitter::StoreNextBatch(Transaction& transaction, InodeId sourc
   InodeTable::StoreSameVersion(transaction, *source);
   transaction.AddPeekBarrier();
   PutMessage(transaction, kBatchPartition, EncodeKey(source_id), batch);
-  transaction.OnCommit([this] { context_.runtime.ReachTracePoint("split.moving"); });
+  transaction.OnCommit([this, source_id] {
+    context_.runtime.ReachTracePoint("split.moving");
+    undelivered_sources_.insert(source_id);
+  });
   return {};
+}
+
+Task<> DirectorySplitter::WaitUntilBatchesAreDelivered() {
+  while (!undelivered_sources_.empty()) co_await batch_delivered_.Wait();
 }
 
 Task<Result<pb::ReceiveEntriesResponse>> DirectorySplitter::ReceiveEntries(
@@ -243,6 +255,7 @@ Status DirectorySplitter::ApplyBatch(Transaction& transaction,
                                      const pb::ReceiveEntriesRequest& request) {
   const pb::EntryBatch& batch = request.batch();
   const InodeId receiver_id{batch.partition()};
+  if (request.source_cut_id() < GetPendingSnapshotId(transaction)) IgnoreFreeze(transaction);
   ASSIGN_OR_RETURN(auto receiver, inodes_.Find(transaction, receiver_id, LockMode::kNone));
   // The batch may have overtaken the decision that creates the partition. Without that
   // transaction's lock, the directory was removed, so the batch is empty.

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 
 #include "metadata/transactions/decision_log.h"
 #include "metadata/transactions/step_executor.h"
@@ -31,6 +32,8 @@ class DirectorySplitter {
   // Requires !is_busy(), and that `source` has received all of its entries and holds `min_key`.
   void StartSplit(InodeId source, uint64_t min_key, ShardId target_shard);
   bool is_busy() const { return !tasks_.empty(); }
+  // For a freeze, during which no batch is stored.
+  Task<> WaitUntilBatchesAreDelivered();
 
   Task<Result<pb::ReceiveEntriesResponse>> ReceiveEntries(CallContext& call,
                                                           pb::ReceiveEntriesRequest& request);
@@ -53,6 +56,8 @@ class DirectorySplitter {
   StepExecutor& steps_;
   DecisionLog& decisions_;
   absl::flat_hash_map<InodeId, uint64_t> moving_min_keys_;  // By giving partition.
+  absl::flat_hash_set<InodeId> undelivered_sources_;        // Their stored batch is in transit.
+  Condition batch_delivered_;
   TaskScope tasks_;
 };
 

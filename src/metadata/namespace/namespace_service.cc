@@ -9,9 +9,11 @@
 #include "metadata/namespace/attribute_rules.h"
 #include "metadata/namespace/name_operations.h"
 #include "metadata/peers/cross_shard_methods.h"
+#include "metadata/peers/cut_methods.h"
 #include "metadata/transactions/coordinator.h"
 #include "protocol/inspection_methods.h"
 #include "protocol/metadata_methods.h"
+#include "protocol/snapshot_methods.h"
 
 namespace epochfs {
 namespace {
@@ -40,6 +42,7 @@ void NamespaceService::RegisterMethods(const ShardRoutes<NamespaceService>& rout
   routes.Add(metadata_methods::kWaitForShards, &NamespaceService::WaitForShards);
   routes.Add(metadata_methods::kSetAttributes, &NamespaceService::SetAttributes);
   routes.Add(metadata_methods::kAllocate, &NamespaceService::SetAttributes);
+  routes.Add(kSetSnapshotExclusion, &NamespaceService::SetAttributes);
   routes.Add(metadata_methods::kSetXattr, &NamespaceService::SetXattr);
   routes.Select(&NamespaceService::attributes_)
       .Add(metadata_methods::kGetXattr, &AttributeService::GetXattr);
@@ -72,6 +75,12 @@ Task<Status> NamespaceService::Start() {
   CO_RETURN_IF_ERROR(co_await participant_.Start());
   link_backfill_.Start();
   co_return co_await splitter_.Start();
+}
+
+Task<> NamespaceService::FinishCrossShardChanges() {
+  decisions_.AbortPendingTransactions();
+  co_await participant_.WaitUntilNoneIsPrepared();
+  co_await splitter_.WaitUntilBatchesAreDelivered();
 }
 
 Task<Result<pb::EntryResponse>> NamespaceService::Lookup(CallContext& call,
@@ -223,6 +232,8 @@ Task<Result<pb::InodeResponse>> NamespaceService::SetAttributes(CallContext& cal
                                                                 pb::SetAttributesRequest& request) {
   Coordinator coordinator(context_, inodes_, steps_, decisions_);
   QuotaAdmission admission(allowances_);
+  if (request.changes().has_is_excluded_from_snapshots())
+    CO_RETURN_IF_ERROR(co_await RequireSnapshotSupport(context_));
   co_return co_await attributes_.SetAttributes(coordinator, admission, call, request);
 }
 

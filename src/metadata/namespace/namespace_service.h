@@ -25,6 +25,8 @@ class NamespaceService {
   static void RegisterMethods(const ShardRoutes<NamespaceService>& routes);
   // Creates the root directory if necessary, and resumes the cross-shard transactions and splits.
   Task<Status> Start();
+  // For a freeze. Returns once this shard has no part of a change that another shard lacks.
+  Task<> FinishCrossShardChanges();
   void SetListingBudget(uint64_t budget_bytes) { listings_.set_budget_bytes(budget_bytes); }
 
  private:

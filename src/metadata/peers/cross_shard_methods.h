@@ -35,6 +35,19 @@ Task<Result<Response>> CallPeerShard(const ShardContext& context, ShardId shard_
                                {.timeout = timeout});
 }
 
+// The same for all shards at once. The results are in the order of the shards.
+template <typename Request, typename Response>
+Task<std::vector<Result<Response>>> CallAllShards(const ShardContext& context,
+                                                  const Method<Request, Response>& method,
+                                                  const Request& request,
+                                                  Duration timeout = Duration::max()) {
+  std::vector<Task<Result<Response>>> calls;
+  calls.reserve(context.map().shard_count());
+  for (uint32_t index = 0; index < context.map().shard_count(); ++index)
+    calls.push_back(CallPeerShard(context, ShardId{index}, method, request, timeout));
+  return WaitForAll(std::move(calls));
+}
+
 // Returns the key of a transaction's prepared steps, and of its decision.
 inline std::string EncodeTransactionKey(const pb::CrossShardId& id) {
   return EncodeKey(id.coordinator_shard(), id.takeover_epoch(), id.sequence());

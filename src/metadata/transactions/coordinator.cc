@@ -4,6 +4,7 @@
 
 #include "base/metrics.h"
 #include "metadata/peers/cross_shard_methods.h"
+#include "metadata/versions/preserving_transaction.h"
 
 namespace epochfs {
 namespace {
@@ -72,11 +73,13 @@ Status Coordinator::ValidatePlan(Transaction& transaction, RevocationSet& revoca
   if (IsPrepared(plan.remote_steps())) return status;
   Abort();
   if (plan.remote_steps().empty()) return status;
+  RETURN_IF_ERROR(CheckNotFrozen(transaction));
   return transaction.RetryAfter(PrepareShards(revocations, plan.remote_steps()));
 }
 
 bool Coordinator::IsPrepared(const OperationPlan::RemoteSteps& steps) const {
-  return attempt_ && std::ranges::equal(steps, attempt_->steps, [](auto& left, auto& right) {
+  return attempt_ && decisions_.IsPending(attempt_->decision.id()) &&
+         std::ranges::equal(steps, attempt_->steps, [](auto& left, auto& right) {
            return left.first == right.first &&
                   left.second.SerializeAsString() == right.second.SerializeAsString();
          });

@@ -31,6 +31,10 @@ pb::CrossShardId DecisionLog::BeginTransaction() {
   return id;
 }
 
+bool DecisionLog::IsPending(const pb::CrossShardId& id) const {
+  return pending_keys_.contains(EncodeTransactionKey(id));
+}
+
 void DecisionLog::WriteDecision(Transaction& transaction, const pb::CommitDecision& decision) {
   PutMessage(transaction, kDecisionPartition, EncodeTransactionKey(decision.id()), decision);
 }

@@ -22,6 +22,10 @@ class DecisionLog {
 
   // Returns the id of a new pending transaction.
   pb::CrossShardId BeginTransaction();
+  // Only a pending transaction may get a decision.
+  bool IsPending(const pb::CrossShardId& id) const;
+  // Their participants learn that by asking, or once the coordinators notice it.
+  void AbortPendingTransactions() { pending_keys_.clear(); }
   static void WriteDecision(Transaction& transaction, const pb::CommitDecision& decision);
   // Ends the pending transaction of `outcome`, which is committed if its decision was written, and
   // notifies the shards in its votes in the background. Safe in a destructor and in an effect.

@@ -6,12 +6,14 @@
 #include "metadata/peers/cross_shard_methods.h"
 #include "metadata/tables/link_table.h"
 #include "metadata/transactions/remote_state.h"
+#include "metadata/versions/preserving_transaction.h"
 
 namespace epochfs {
 namespace {
 
 constexpr Partition kPreparedPartition{Table::kPreparedTransaction};
 constexpr Duration kDecisionPollInterval = 250ms;
+constexpr Duration kDrainPollInterval = 2ms;
 
 const Counter kDecisionPollCount("epochfs_cross_shard_decision_polls_total",
                                  "Requests for the outcome of a transaction that stayed prepared.");
@@ -101,6 +103,7 @@ Result<pb::PreparedTransaction> Participant::PrepareSteps(Transaction& transacti
                    GetMessage<pb::PreparedTransaction>(transaction, kPreparedPartition, key));
   if (duplicate) return *std::move(duplicate);
 
+  RETURN_IF_ERROR(CheckNotFrozen(transaction));
   pb::ShardSteps& steps = *prepared.mutable_steps();
   RETURN_IF_ERROR(steps_.CheckRequirements(transaction, steps));
   RETURN_IF_ERROR(steps_.ResolveConflicts(transaction, steps, revocations));
@@ -126,6 +129,7 @@ Task<Status> Participant::ApplyDecision(const pb::CrossShardId& id,
     ASSIGN_OR_RETURN(auto prepared,
                      GetMessage<pb::PreparedTransaction>(transaction, kPreparedPartition, key));
     if (!prepared) return {};
+    IgnoreFreeze(transaction);
     const bool is_committed = std::ranges::any_of(decision.votes(), [&](const auto& vote) {
       return ShardId{vote.shard()} == context_.shard_id && vote.vote_id() == prepared->vote_id();
     });
@@ -166,6 +170,20 @@ void Participant::AcquireLocks(const pb::PreparedTransaction& prepared) {
 void Participant::ReleaseLocks(const pb::PreparedTransaction& prepared) {
   for (const NamespaceLock& lock : ListLocks(prepared.steps())) inodes_.locks().Release(lock);
   prepared_transactions_.erase(EncodeTransactionKey(prepared.id()));
+  locks_released_.NotifyAll();
+}
+
+Task<> Participant::WaitUntilNoneIsPrepared() {
+  while (!prepared_transactions_.empty()) {
+    // Most decisions arrive without a request.
+    co_await context_.runtime.Sleep(kDrainPollInterval);
+    if (!prepared_transactions_.empty())
+      co_await RunUntil(FetchDecisions(std::nullopt), WaitForLastRelease());
+  }
+}
+
+Task<> Participant::WaitForLastRelease() {
+  while (!prepared_transactions_.empty()) co_await locks_released_.Wait();
 }
 
 Task<> Participant::PollDecision(pb::CrossShardId id) {

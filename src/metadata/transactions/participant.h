@@ -24,7 +24,11 @@ class Participant {
   Task<Result<pb::PrepareResponse>> Prepare(CallContext& call, pb::PrepareRequest& request);
   Task<Result<pb::FinishResponse>> Finish(CallContext& call, pb::FinishRequest& request);
 
+  // For a freeze, during which nothing is prepared.
+  Task<> WaitUntilNoneIsPrepared();
+
  private:
+  Task<> WaitForLastRelease();
   Result<pb::PreparedTransaction> PrepareSteps(Transaction& transaction,
                                                pb::PreparedTransaction prepared,
                                                RevocationSet& revocations);
@@ -45,6 +49,7 @@ class Participant {
   CapabilityTable& capabilities_;
   StepExecutor& steps_;
   absl::btree_map<std::string, pb::PreparedTransaction> prepared_transactions_;  // By key.
+  Condition locks_released_;
   uint64_t applied_decision_count_ = 0;
   uint64_t durable_decision_count_ = 0;  // A lower bound.
   TaskScope tasks_;

@@ -18,7 +18,9 @@ TransactionOutcome CachedTransaction::Run(StoreState& state,
                                           absl::FunctionRef<Status(Transaction&)> body) {
   state.cache.StartTransaction(state.replica.flushed_offset());
   CachedTransaction transaction(state);
-  transaction.outcome_.status = body(transaction);
+  transaction.outcome_.status = state.body_runner == nullptr
+                                    ? body(transaction)
+                                    : state.body_runner->RunBody(transaction, body);
   transaction.Finish();
   return std::move(transaction.outcome_);
 }

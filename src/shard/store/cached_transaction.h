@@ -18,6 +18,7 @@ struct StoreState {
   PartitionCache cache;
   FeedJournal feed;
   pb::ShardCounters counters;
+  BodyRunner* body_runner = nullptr;
   uint64_t committed_id_count = 0;   // The counter at the last commit. Failed bodies raise it too.
   uint64_t last_write_offset = 0;    // The journal offset after the last committed transaction.
   uint64_t peek_barrier_offset = 0;  // The same, for the last one that called AddPeekBarrier.
@@ -61,6 +62,7 @@ class CachedTransaction final : private Transaction {
   Status ReserveSpace() override {
     return ReserveSpace(declared_kind_.value_or(ChangeKind::kRepeatable));
   }
+  Status ReserveNameRemovalSpace() override { return ReserveSpace(ChangeKind::kNameRemoval); }
   Status ReserveOverwriteSpace() override { return ReserveSpace(ChangeKind::kOverwrite); }
   Status ReserveReclamationSpace() override { return ReserveSpace(ChangeKind::kReclamation); }
   Status ReserveOptionalSpace() override { return ReserveSpace(ChangeKind::kOptional); }

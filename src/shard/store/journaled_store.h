@@ -21,6 +21,7 @@ class JournaledStore final : public ShardStore, public JournalWriter::Listener {
   Task<Result<std::vector<uint64_t>>> ListOwners(Table table, uint64_t begin_owner,
                                                  size_t max_count) override;
   Duration GetCommitLatency() const override { return commit_latency_; }
+  void SetBodyRunner(BodyRunner* runner) override { state_.body_runner = runner; }
 
   void SetCacheBudget(uint64_t budget_bytes) { state_.cache.SetBudget(budget_bytes); }
   HybridClock& clock() { return clock_; }

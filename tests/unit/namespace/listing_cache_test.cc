@@ -81,6 +81,7 @@ class MapTransaction final : public Transaction {
   Status AddFeedRecord(pb::FeedRecord) override { abort(); }
   Status ReserveSpace() override { return {}; }
   Status ReserveOverwriteSpace() override { return {}; }
+  Status ReserveNameRemovalSpace() override { return {}; }
   Status ReserveReclamationSpace() override { return {}; }
   Status ReserveOptionalSpace() override { return {}; }
   void DeclareDataRemoval() override { abort(); }
