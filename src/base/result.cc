@@ -44,10 +44,12 @@ constexpr auto kErrnoMappings = std::to_array<ErrnoMapping>({
     {ErrorCode::kTimeout, ETIMEDOUT},
     {ErrorCode::kQuotaExceeded, EDQUOT},
     {ErrorCode::kCrossDevice, EXDEV},
+    {ErrorCode::kReadOnly, EROFS},
 });
 
 ErrorCode ToErrorCode(int error_number) {
   if (error_number == EDQUOT) return ErrorCode::kNoSpace;
+  if (error_number == EROFS) return ErrorCode::kIo;  // A disk that has failed.
   const auto* mapping =
       std::ranges::find(kErrnoMappings, error_number, &ErrnoMapping::error_number);
   return mapping != kErrnoMappings.end() ? mapping->code : ErrorCode::kIo;

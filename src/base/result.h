@@ -57,6 +57,7 @@ enum class ErrorCode : uint8_t {
   // More errors that applications see.
   kQuotaExceeded,  // EDQUOT
   kCrossDevice,    // EXDEV
+  kReadOnly,       // EROFS: a change in a snapshot.
 };
 
 struct Error {
