@@ -23,7 +23,11 @@ namespace internal {
 
 template <typename T>
 struct TaskResult {
-  void return_value(T result) { value.emplace(std::move(result)); }
+  // Constructs the result in place, because moving a protobuf message swaps all of its fields.
+  template <std::convertible_to<T> Value = T>
+  void return_value(Value&& result) {
+    value.emplace(std::forward<Value>(result));
+  }
   T TakeValue() { return *std::move(value); }
   std::optional<T> value;
 };
