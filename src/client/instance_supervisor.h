@@ -9,6 +9,7 @@
 #include "client/abandoned_mutations.h"
 #include "client/client_instance.h"
 #include "map/map_service_client.h"
+#include "runtime/busy_poll_policy.h"
 
 namespace epochfs {
 
@@ -37,7 +38,7 @@ class InstanceSupervisor {
   template <typename Operation>
   TaskOf<Operation> RunQuery(Operation operation) {
     if (!IsInstanceUsable()) CO_RETURN_IF_ERROR(co_await WaitForInstance());
-    auto result = co_await queries_.Run(operation(*instance_));
+    auto result = co_await queries_.Run(operation(*instance_), busy_poll_policy_.StartOperation());
     if (!result) co_return MakeEvictionError();
     co_return *std::move(result);
   }
@@ -47,11 +48,16 @@ class InstanceSupervisor {
   TaskOf<Operation> RunRepeatableQuery(Operation operation) {
     while (true) {
       if (!IsInstanceUsable()) CO_RETURN_IF_ERROR(co_await WaitForInstance());
-      auto result = co_await queries_.Run(operation(*instance_));
+      auto result =
+          co_await queries_.Run(operation(*instance_), busy_poll_policy_.StartOperation());
       if (result) co_return *std::move(result);
       if (!is_running_) co_return MakeEvictionError();
     }
   }
+
+  // Runs `task` of the current instance until its end, an eviction or Stop. It is no caller's
+  // operation. Requires IsInstanceUsable.
+  void SpawnQuery(Task<> task) { background_queries_.Spawn(std::move(task)); }
 
   // Like RunQuery, but the task continues if the caller is cancelled, so it must own its arguments.
   // Fails with kIo while the client has a lost lock.
@@ -113,10 +119,11 @@ class InstanceSupervisor {
       PendingOperations::Guard abandonment;
     };
     const auto outcome = std::make_shared<Outcome>();
-    scope.Spawn([](Task<Result<T>> mutation, std::shared_ptr<Outcome> shared) -> Task<> {
+    scope.Spawn([](Task<Result<T>> mutation, std::shared_ptr<Outcome> shared,
+                   BusyPollPolicy::Operation) -> Task<> {
       const absl::Cleanup notify_caller = [&] { shared->ended.Set(); };
       shared->result = co_await mutation;
-    }(std::move(task), outcome));
+    }(std::move(task), outcome, busy_poll_policy_.StartOperation()));
     const absl::Cleanup record_cancellation = [&] {
       if (!outcome->ended.is_set()) outcome->abandonment = abandoned_mutations_.Add();
     };
@@ -135,6 +142,7 @@ class InstanceSupervisor {
   void ConfirmEviction(const std::shared_ptr<Event>& caches_dropped);
 
   ConnectionPool& pool_;
+  BusyPollPolicy busy_poll_policy_{pool_.runtime(), BusyPollPolicy::ProcessRole::kClient};
   ClientOptions options_;
   AbandonedMutations abandoned_mutations_;
   HeldLocks held_locks_;
@@ -146,6 +154,7 @@ class InstanceSupervisor {
   uint64_t last_handle_ = 0;
   Condition instance_changed_;  // Also notified at the end of its reclaims.
   CancellationGroup queries_;
+  TaskScope background_queries_;
   TaskScope mutations_;
   TaskScope reclaims_;
   TaskScope lock_requests_;

@@ -28,7 +28,6 @@
 #include "fuse/pages/hidden_connection.h"
 #include "fuse/pages/page_cache.h"
 #include "fuse/session/kernel_session.h"
-#include "runtime/busy_poll_policy.h"
 
 namespace epochfs::fuse {
 
@@ -80,7 +79,6 @@ struct MountState {
   // A thread may wait for a request to this mount until then.
   WorkerPool path_walkers{runtime, /*max_thread_count=*/16};
   KernelSession session{dispatcher, *this};
-  BusyPollPolicy busy_poll_policy{runtime};
   CallerContext callers{runtime, GetProcInspector(), WorkerReference(&path_readers),
                         WorkerReference(&buffer_readers)};
   CredentialCache credential_cache{callers.inspector};

@@ -28,6 +28,8 @@ Channel::Call::Call(Channel& channel, uint16_t method_id, InstanceId instance_id
       initial_received_frame_count_(channel.received_frame_count_) {
   channel.calls_.emplace_hint(channel.calls_.end(), header_.call_id, this);
   channel.last_call_time_ = channel.runtime_.GetTime();
+  if (channel.last_call_time_ < channel.runtime_.latency_bound_expiry())
+    header_.error_code = kLatencyBoundMark;
   channel.output_added_.NotifyAll();
 }
 

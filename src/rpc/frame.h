@@ -32,12 +32,15 @@ enum class FrameType : uint8_t {
   kCancel,    // The caller no longer waits for the response to `call_id`.
 };
 
+// Asks the server to poll; see runtime/busy_poll_policy.h. Servers before 0.3.0 ignore it.
+inline constexpr auto kLatencyBoundMark = static_cast<ErrorCode>(1);
+
 // In every version, a header has at least 40 bytes and starts with the magic and the version.
 struct FrameHeader {
   std::array<char, 3> magic = kFrameMagic;
   ProtocolVersion protocol_version = ProtocolVersion::kSigned;  // A FrameCipher overrides it.
   FrameType type{};
-  ErrorCode error_code{};
+  ErrorCode error_code{};  // In a request: 0 or kLatencyBoundMark.
   uint16_t method_id = 0;
   uint64_t call_id = 0;
   InstanceId instance_id{};

@@ -340,6 +340,7 @@ class RpcServer::Impl {
                         .instance_id = request.header.instance_id,
                         .payload = std::move(request.payload),
                         .is_server_overloaded = is_overloaded_,
+                        .is_latency_bound = request.header.error_code == kLatencyBoundMark,
                         .key = &peer->key,
                         .peer_host = peer->host};
     peer->running_calls[header.call_id] = &context;

@@ -30,6 +30,7 @@ struct CallContext {
   bool is_cancelled = false;
   // When the handler started, the last time slice had not emptied the request queue.
   bool is_server_overloaded = false;
+  bool is_latency_bound = false;     // See runtime/busy_poll_policy.h.
   const KeyIdentity* key = nullptr;  // RpcServer always sets it.
   std::string_view peer_host;        // The source address of the connection, without its port.
 };

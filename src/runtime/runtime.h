@@ -68,6 +68,9 @@ class Runtime {
   // A hint that input will arrive before `deadline`, and that its latency is worth a busy core.
   // With `can_share_core`, it also applies while there are more runnable threads than cores.
   virtual void BusyPollUntil(TimePoint /*deadline*/, bool /*can_share_core*/) {}
+  // Until this time, requests ask their servers to poll too; see busy_poll_policy.h.
+  TimePoint latency_bound_expiry() const { return latency_bound_expiry_; }
+  void set_latency_bound_expiry(TimePoint expiry) { latency_bound_expiry_ = expiry; }
 
   // Returns GetTime() + timeout, without overflow.
   TimePoint GetDeadline(Duration timeout);
@@ -99,6 +102,7 @@ class Runtime {
  private:
   boost::intrusive::multiset<Timer, boost::intrusive::constant_time_size<false>> timers_;
   Condition idle_;
+  TimePoint latency_bound_expiry_ = TimePoint::min();
 };
 
 }  // namespace epochfs

@@ -12,7 +12,6 @@
 #include "map/replica_group.h"
 #include "proto/segment.pb.h"
 #include "rpc/rpc_client.h"
-#include "runtime/busy_poll_policy.h"
 #include "stream/coding/stripe_locator.h"
 #include "stream/group_affinity.h"
 #include "stream/hedge_policy.h"
@@ -120,7 +119,6 @@ class StorageClient {
     return is_small ? small_append_latency_ : bulk_append_latency_;
   }
   LatencyEstimator& read_latency() { return read_latency_; }
-  BusyPollPolicy& busy_poll_policy() { return busy_poll_policy_; }
   RetryBudget& retry_budget() { return retry_budget_; }
 
  private:
@@ -147,7 +145,6 @@ class StorageClient {
   LatencyEstimator bulk_append_latency_;
   LatencyEstimator read_latency_;
   RetryBudget retry_budget_;
-  BusyPollPolicy busy_poll_policy_{runtime()};
 };
 
 }  // namespace epochfs

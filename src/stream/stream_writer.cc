@@ -75,9 +75,6 @@ class StreamWriter::Impl {
                                   pb::SpaceClass space_class) {
     CO_RETURN_IF_ERROR(status_);
     if (data.empty()) co_return MakeError(ErrorCode::kInvalidArgument, "a write has 0 bytes");
-    // A journal's writes are sequential however many callers it serves.
-    const auto operation =
-        options_.lane == Lane::kData ? storage_.busy_poll_policy().StartOperation() : nullptr;
     const auto pending = std::make_shared<PendingWrite>();
     StreamWrite& write = pending->write;
     write.sequence = ++last_sequence_;

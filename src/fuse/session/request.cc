@@ -11,7 +11,6 @@ Task<> ServeRequest(fuse_req_t handle, const LatencyHistogram& latency,
                     absl::FunctionRef<Task<Status>(Request&)> handler) {
   ApplyTableHits(GetMountState(handle), fuse_req_ctx(handle)->pid);
   Request request(handle);
-  const auto operation = request.mount().busy_poll_policy.StartOperation();
   Runtime& runtime = request.mount().runtime;
   const TimePoint start_time = runtime.GetTime();
   request.mount().session.reply_writers().RecordRequest(request.thread_id(), start_time);

@@ -67,7 +67,7 @@ class RequestExecutor {
   Task<Result<Response>> ExecuteRequest(Runner runner, const CallContext& call,
                                         const pb::RequestHeader& header, Body body) {
     CO_ASSIGN_OR_RETURN(const SessionPointer session, AdmitRequest(call, header));
-    const auto operation = busy_poll_policy_.StartOperation();
+    const auto operation = busy_poll_policy_.StartOperation(call.is_latency_bound);
     const std::span exempt_inodes(header.exempt_inodes().data(), header.exempt_inodes().size());
     RequestContext context{header, *session,
                            RevocationSet(capabilities_, call.instance_id, exempt_inodes)};
@@ -100,7 +100,7 @@ class RequestExecutor {
   const ShardContext& shard_;
   SessionTable& sessions_;
   CapabilityTable& capabilities_;
-  BusyPollPolicy busy_poll_policy_{shard_.runtime};
+  BusyPollPolicy busy_poll_policy_{shard_.runtime, BusyPollPolicy::ProcessRole::kShard};
   WriterConfirmations writer_confirmations_;
 };
 

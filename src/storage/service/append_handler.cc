@@ -61,7 +61,7 @@ Task<Result<pb::AppendResponse>> AppendHandler::Append(CallContext& context,
   const SegmentId segment_id{request.grant().segment_id()};
   CO_ASSIGN_OR_RETURN(Record record, ValidateRequest(context, request));
 
-  const auto operation = busy_poll_policy_.StartOperation();
+  const auto operation = busy_poll_policy_.StartOperation(context.is_latency_bound);
   Semaphore& mutex = admission_mutexes_.try_emplace(segment_id, 1).first->second;
   Semaphore::Permit permit = co_await mutex.Acquire();
   Semaphore::Permit queue_permit;

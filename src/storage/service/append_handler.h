@@ -58,7 +58,7 @@ class AppendHandler {
   LocalStore& store_;
   HeartbeatSender& heartbeats_;
   RepairThrottle& repair_throttle_;
-  BusyPollPolicy busy_poll_policy_{runtime_};
+  BusyPollPolicy busy_poll_policy_{runtime_, BusyPollPolicy::ProcessRole::kStorageNode};
   // Large records wait here instead of in the log, where they could not be cancelled and would
   // delay small ones.
   Semaphore queued_bulk_bytes_{kMaxQueuedBulkBytes};

@@ -90,7 +90,7 @@ void StorageService::RegisterMethods(RpcServer& server) {
 
 Task<Result<pb::ReadSegmentResponse>> StorageService::ReadSegment(
     CallContext& context, const pb::ReadSegmentRequest& request) {
-  const auto operation = read_poll_policy_.StartOperation();
+  const auto operation = read_poll_policy_.StartOperation(context.is_latency_bound);
   if (request.length() > kMaxReadSize) {
     co_return MakeError(ErrorCode::kInvalidArgument, "length={} exceeds the limit of {}",
                         request.length(), kMaxReadSize);

@@ -61,7 +61,7 @@ class StorageService {
   const DiskIdentity& disk_identity_;
   bool is_disk_adopted_ = false;
   Semaphore read_buffer_;
-  BusyPollPolicy read_poll_policy_{runtime_};
+  BusyPollPolicy read_poll_policy_{runtime_, BusyPollPolicy::ProcessRole::kStorageNode};
 };
 
 }  // namespace epochfs

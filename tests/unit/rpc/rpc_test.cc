@@ -31,6 +31,7 @@ class RpcTest : public testing::Test {
   Task<Result<Number>> EchoRequest(CallContext& context, Number& request) {
     received_values_.push_back(request.value());
     last_instance_id_ = context.instance_id;
+    was_latency_bound_ = context.is_latency_bound;
     context.response_payload = {context.payload};
     co_return request;
   }
@@ -98,6 +99,7 @@ class RpcTest : public testing::Test {
   std::vector<int64_t> received_values_;
   std::vector<int64_t> cancelled_values_;
   InstanceId last_instance_id_{};
+  bool was_latency_bound_ = false;
   Simulator simulator_;
   SimulatedNetwork& network_ = simulator_.network();
   SimulatedProcess& driver_ = simulator_.driver();
@@ -115,6 +117,15 @@ TEST_F(RpcTest, EchoesPayloadsUpToTheFrameLimit) {
   }
   const Bytes oversized = MutableBytes(kMaxFrameSize + 1).Share();
   EXPECT_ERROR(RunCall(kEcho, 0, {.payload = {oversized}}), ErrorCode::kTooLarge);
+}
+
+TEST_F(RpcTest, MarksRequestsOnlyWhileTheCallerIsLatencyBound) {
+  driver_.set_latency_bound_expiry(driver_.GetDeadline(1s));
+  ASSERT_OK(RunCall(kEcho, 0));
+  EXPECT_TRUE(was_latency_bound_);
+  simulator_.RunFor(1s);
+  ASSERT_OK(RunCall(kEcho, 0));
+  EXPECT_FALSE(was_latency_bound_);
 }
 
 TEST_F(RpcTest, UnsentResponseHoldsItsPermitUntilATimeout) {

@@ -11,7 +11,7 @@ class BusyPollPolicyTest : public testing::Test {
  protected:
   void RunOperations(int count, Duration duration, Duration gap) {
     for (int index = 0; index < count; ++index) {
-      BusyPollPolicy::Operation operation = policy_.StartOperation();
+      BusyPollPolicy::Operation operation = policy_->StartOperation();
       simulator_.RunFor(duration);
       operation.reset();
       simulator_.RunFor(gap);
@@ -19,13 +19,18 @@ class BusyPollPolicyTest : public testing::Test {
   }
   std::vector<BusyPollPolicy::Operation> StartOperations(size_t count) {
     std::vector<BusyPollPolicy::Operation> operations(count);
-    for (BusyPollPolicy::Operation& operation : operations) operation = policy_.StartOperation();
+    for (BusyPollPolicy::Operation& operation : operations) operation = policy_->StartOperation();
     return operations;
+  }
+  void SetRole(BusyPollPolicy::ProcessRole role) { policy_.emplace(simulator_.driver(), role); }
+  bool MarksRequests() {
+    return simulator_.driver().GetTime() < simulator_.driver().latency_bound_expiry();
   }
   uint64_t GetPollCount() const { return simulator_.GetTracePointCount("runtime.busy_poll"); }
 
   Simulator simulator_{/*seed=*/1};
-  BusyPollPolicy policy_{simulator_.driver()};
+  std::optional<BusyPollPolicy> policy_{std::in_place, simulator_.driver(),
+                                        BusyPollPolicy::ProcessRole::kShard};
 };
 
 TEST_F(BusyPollPolicyTest, PollsDuringFastSequentialOperations) {
@@ -69,9 +74,38 @@ TEST_F(BusyPollPolicyTest, PollsDuringManyOperationsThatEachTakeLong) {
   auto operations = StartOperations(64);
   for (size_t index = 0; index < 500; ++index) {
     simulator_.RunFor(500us);
-    operations[index % operations.size()] = policy_.StartOperation();
+    operations[index % operations.size()] = policy_->StartOperation();
   }
   EXPECT_GT(GetPollCount(), 100U);
+}
+
+TEST_F(BusyPollPolicyTest, ClientPollsAndMarksItsRequestsOnlyWithFewOperations) {
+  SetRole(BusyPollPolicy::ProcessRole::kClient);
+  auto concurrent_operations = StartOperations(8);
+  RunOperations(300, 500us, 100us);
+  EXPECT_EQ(GetPollCount(), 0U);
+  EXPECT_FALSE(MarksRequests());
+  concurrent_operations.resize(1);
+  RunOperations(300, 500us, 100us);
+  EXPECT_GT(GetPollCount(), 100U);
+  EXPECT_TRUE(MarksRequests());
+  simulator_.RunFor(2ms);
+  EXPECT_FALSE(MarksRequests());
+}
+
+TEST_F(BusyPollPolicyTest, StorageNodePollsWithoutMarkingItsRequests) {
+  SetRole(BusyPollPolicy::ProcessRole::kStorageNode);
+  RunOperations(300, 500us, 100us);
+  EXPECT_GT(GetPollCount(), 100U);
+  EXPECT_FALSE(MarksRequests());
+}
+
+TEST_F(BusyPollPolicyTest, ServerBlocksDuringUnmarkedRequests) {
+  for (int index = 0; index < 1000; ++index) {
+    const auto operation = policy_->StartOperation(/*may_be_latency_bound=*/false);
+    simulator_.RunFor(500us);
+  }
+  EXPECT_EQ(GetPollCount(), 0U);
 }
 
 }  // namespace

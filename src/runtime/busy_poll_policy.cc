@@ -1,0 +1,50 @@
+#include "runtime/busy_poll_policy.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace epochfs {
+namespace {
+
+// The longest period of polling after the start or the end of an operation.
+constexpr Duration kMaxEventInterval = 1500us;
+constexpr Duration kMinCredit = 100ms;
+constexpr Duration kMaxCredit = 200ms;
+// Independent arrivals leave many long intervals, and a caller that waits for each reply few.
+constexpr int kPenaltyWeight = 4;
+// With more operations in progress, a client's rate does not depend on the latency of each.
+constexpr size_t kMaxClientOperationCount = 2;
+constexpr Duration kOverlapHoldTime = 16ms;
+
+}  // namespace
+
+BusyPollPolicy::Operation BusyPollPolicy::StartOperation(bool may_be_latency_bound) {
+  if (!may_be_latency_bound) return nullptr;
+  RecordEvent();
+  ++active_count_;
+  return Operation(this);
+}
+
+void BusyPollPolicy::FinishOperation() {
+  RecordEvent();
+  --active_count_;
+}
+
+void BusyPollPolicy::RecordEvent() {
+  const TimePoint now = runtime_.GetTime();
+  const Duration interval = now - std::exchange(last_event_time_, now);
+  const bool is_latency_bound =
+      interval <= kMaxEventInterval &&
+      (role_ != ProcessRole::kClient || active_count_ <= kMaxClientOperationCount);
+  credit_ += is_latency_bound ? interval : -kPenaltyWeight * interval;
+  credit_ = std::clamp<Duration>(credit_, 0s, kMaxCredit);
+  if (active_count_ > 1) last_overlap_time_ = now;
+  if (credit_ < kMinCredit) return;
+  runtime_.ReachTracePoint("runtime.busy_poll");
+  const TimePoint deadline = now + kMaxEventInterval;
+  if (role_ != ProcessRole::kStorageNode) runtime_.set_latency_bound_expiry(deadline);
+  // One sequential caller keeps only one thread busy, so the polling ones delay no work.
+  runtime_.BusyPollUntil(deadline, /*can_share_core=*/now >= last_overlap_time_ + kOverlapHoldTime);
+}
+
+}  // namespace epochfs
