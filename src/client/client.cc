@@ -75,6 +75,15 @@ bool Client::HasTimesGrants(InodeId directory) {
          supervisor_->instance().namespace_reader().HasTimesGrants(directory);
 }
 
+void Client::RecordTimesMisses(InodeId directory, uint32_t miss_count) {
+  if (!supervisor_->IsInstanceUsable()) return;
+  NamespaceReader& reader = supervisor_->instance().namespace_reader();
+  if (reader.RecordTimesMisses(directory, miss_count))
+    supervisor_->SpawnQuery(reader.RequestTimesGrants(directory));
+}
+
+void Client::RecordExportedCall() { supervisor_->busy_poll_policy().StartOperation(); }
+
 bool Client::HasRemovedLastLink(InodeId inode) {
   return supervisor_->IsInstanceUsable() &&
          supervisor_->instance().namespace_reader().IsKnownUnlinked(inode);

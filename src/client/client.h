@@ -65,6 +65,11 @@ class Client {
   Task<Result<pb::Attributes>> GetOpenFileAttributes(FileHandle file);
   // Returns whether the exact attributes of `directory` would cost no call to a shard now.
   bool HasTimesGrants(InodeId directory);
+  // Reports path walks that cost additional work because HasTimesGrants was false. After many, the
+  // client requests those grants in the background.
+  void RecordTimesMisses(InodeId directory, uint32_t miss_count);
+  // Makes a call that was answered from exported state count for busy polling.
+  void RecordExportedCall();
   // `observer` may be null.
   void SetDirectoryObserver(DirectoryObserver* observer);
   // Return cached state that other threads may use as an answer until the ExportObserver

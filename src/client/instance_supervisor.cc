@@ -59,6 +59,7 @@ Task<> InstanceSupervisor::Stop() {
   if (!std::exchange(is_running_, false)) co_return;
   instance_changed_.NotifyAll();
   queries_.CancelAll();
+  background_queries_.Cancel();
   reclaims_.Cancel();
   co_await lock_requests_.Join();
   co_await mutations_.Join();
@@ -209,6 +210,7 @@ Task<> InstanceSupervisor::ReplaceEvictedInstances() {
 void InstanceSupervisor::CancelOperations() {
   instance_->context().evicted.Set();
   queries_.CancelAll();
+  background_queries_.Cancel();
   mutations_.Cancel();
   reclaims_.Cancel();
   held_locks_.RecordEviction();

@@ -101,6 +101,7 @@ class InstanceSupervisor {
   void ReleaseLocks(FileHandle handle);
   Status CloseFile(FileHandle handle);
   AbandonedMutations& abandoned_mutations() { return abandoned_mutations_; }
+  BusyPollPolicy& busy_poll_policy() { return busy_poll_policy_; }
   HeldLocks& held_locks() { return held_locks_; }
   // Waits until the instance is usable, and has reclaimed or lost each lock of the evicted ones.
   Task<Status> WaitForReclaims();

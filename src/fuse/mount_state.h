@@ -38,7 +38,7 @@ struct MountState {
         [this] { return session.HasQueuedRequests() || hidden_connection.HasQueuedRequests(); });
     // A close takes effect before the thread's next call, although two connections report it.
     dispatcher.SetBatchHandler([this](bool has_table_hits) {
-      if (has_table_hits) busy_poll_policy.StartOperation();
+      if (has_table_hits) this->client.RecordExportedCall();
       if (page_cache.IsAwaitingHiddenRelease()) hidden_connection.ReceiveRequests();
     });
     client.SetReadReleaseHandler([this](InodeId inode) { kernel_acls.InvalidateAcls(inode); });

@@ -80,6 +80,7 @@ struct CachedInode : RecencyListEntry {
   InodeId directory_id = id;  // Differs for a partition of a split directory.
   CachedGrant complete_grant;
   CachedGrant times_grant;
+  uint32_t times_miss_count = 0;     // Since the end of the last request for times_grant.
   Semaphore refresh_mutex{1};        // Held while a call refreshes the splits.
   uint32_t split_refresh_count = 0;  // The calls that have started to refresh the splits.
   absl::btree_map<std::string, CachedEntry, std::less<>> entries;

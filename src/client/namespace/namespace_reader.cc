@@ -12,6 +12,9 @@
 namespace epochfs {
 namespace {
 
+// That many misses cost a mount 10 to 50 times as much CPU time as the request that they cause.
+constexpr uint32_t kTimesMissCountPerRequest = 256;
+
 // Returns the user to charge for a call on `inode`.
 uint32_t RecordUser(CachedInode& inode, uint32_t uid) {
   if (uid != kUnattributedUid) inode.last_uid = uid;
@@ -269,6 +272,26 @@ bool NamespaceReader::HasTimesGrants(InodeId directory) {
   return std::ranges::all_of(ListCachedPartitions(directory), [this](const auto& partition) {
     return TryUseCache(*partition, Freshness::kExact);
   });
+}
+
+bool NamespaceReader::RecordTimesMisses(InodeId directory, uint32_t miss_count) {
+  const InodeReference inode = cache_.GetInode(directory);
+  if (inode->times_miss_count >= kTimesMissCountPerRequest) return false;  // A request is running.
+  inode->times_miss_count += miss_count;
+  return inode->times_miss_count >= kTimesMissCountPerRequest;
+}
+
+Task<> NamespaceReader::RequestTimesGrants(InodeId directory) {
+  const auto partitions = ListCachedPartitions(directory);
+  auto request = MakeUserRequest<pb::GetInodeRequest>(partitions.front()->last_uid);
+  request.set_should_grant_times(true);
+  for (const InodeReference& partition : partitions) {
+    if (TryUseCache(*partition, Freshness::kExact)) continue;
+    // The grants of the other partitions would be useless without this one.
+    if (!co_await FetchInode(*partition, request) || !TryUseCache(*partition, Freshness::kExact))
+      break;
+  }
+  partitions.front()->times_miss_count = 0;
 }
 
 bool NamespaceReader::HasAttributesGrant(const pb::Attributes& attributes) {

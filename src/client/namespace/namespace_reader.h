@@ -25,6 +25,9 @@ class NamespaceReader {
                                               std::string_view name);
 
   bool HasTimesGrants(InodeId directory);
+  // Returns true if the caller must start RequestTimesGrants.
+  bool RecordTimesMisses(InodeId directory, uint32_t miss_count);
+  Task<> RequestTimesGrants(InodeId directory);
   bool HasAttributesGrant(const pb::Attributes& attributes);
   std::optional<ExportedAttributes> ExportAttributes(InodeId inode_id);
   std::optional<ExportedEntry> ExportEntry(InodeId directory, std::string_view name);

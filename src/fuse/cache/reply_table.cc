@@ -18,6 +18,7 @@ using Trace = ReplyTable::Hits::Trace;
 
 // One grant on a directory covers any number of missing names.
 constexpr size_t kMaxEntryCount = 65536;
+constexpr uint32_t kMaxInexactHitCount = 256;
 
 absl::string_view ToKey(std::string_view name) { return {name.data(), name.size()}; }
 
@@ -94,8 +95,12 @@ Outcome ReplyTable::FindReply(const Query& query, TableReply& reply) {
 Outcome ReplyTable::AnswerGetattr(const Query& query, Caller& caller, TableReply& reply) const {
   const InodeRow* const row = FindInode(query.header.nodeid, query.time);
   if (row == nullptr || row->is_held) return Outcome::kMiss;
-  if (!row->is_exact && !query.is_permission_check && !IsStatOfDescendant(query, caller))
-    return Outcome::kNeedsSystemCall;
+  if (!row->is_exact) {
+    if (row->inexact_hit_count == kMaxInexactHitCount) return Outcome::kMiss;
+    if (!query.is_permission_check && !IsStatOfDescendant(query, caller))
+      return Outcome::kNeedsSystemCall;
+    ++row->inexact_hit_count;
+  }
   SetBody(reply, fuse_attr_out{.attr = row->encoded_attributes});
   caller.hits.trace = Trace::kEmpty;
   if (S_ISDIR(row->encoded_attributes.mode)) RecordStep(query, caller.hits);
@@ -300,6 +305,13 @@ uint64_t ReplyTable::TakeLookupCount(KernelNode directory) {
   inodes_.erase(directory.inode());
   const auto count = lookup_counts_.extract(directory.id);
   return count ? count.mapped() : 0;
+}
+
+uint32_t ReplyTable::TakeInexactHitCount(InodeId directory) {
+  const auto row = inodes_.find(directory);
+  if (row == inodes_.end()) return 0;
+  const absl::MutexLock lock(&mutex_);
+  return std::exchange(row->second.inexact_hit_count, 0);
 }
 
 void ReplyTable::EnableCaller(pid_t thread_id, const Credentials& credentials,

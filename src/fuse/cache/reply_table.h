@@ -98,6 +98,9 @@ class ReplyTable final : public ExportObserver {
   void RecordReport(const pb::Attributes& attributes, uint64_t sequence);
   // Invalidates the row of `directory`, and returns its lookups since the previous call.
   uint64_t TakeLookupCount(KernelNode directory);
+  // Returns the getattr hits of `directory` that needed their system calls, since the previous
+  // call. At a limit, such requests miss, so that their handler can ask for a grant on the times.
+  uint32_t TakeInexactHitCount(InodeId directory);
 
   // Only the requests of an enabled thread are answered.
   void EnableCaller(pid_t thread_id, const Credentials& credentials, const CallerState& state);
@@ -120,6 +123,7 @@ class ReplyTable final : public ExportObserver {
     bool is_exact = false;
     bool is_held = false;
     bool allows_acl_replies = false;
+    mutable uint32_t inexact_hit_count = 0;
   };
   struct EntryRow {
     uint64_t parent_node_id = 0;

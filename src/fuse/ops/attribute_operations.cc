@@ -55,6 +55,8 @@ Task<Freshness> PrepareDirectoryReply(Request& request, InodeId directory) {
   MountState& mount = request.mount();
   const bool is_gated = !request.KeepAdmission() && mount.directory_gate.IsContended(directory);
   if (!is_gated && mount.client.HasTimesGrants(directory)) co_return Freshness::kExact;
+  if (!is_gated)
+    mount.client.RecordTimesMisses(directory, 1 + mount.reply_table.TakeInexactHitCount(directory));
   const SystemCall call = co_await ReadSystemCallOrUnknown(request, directory);
   if (is_gated) co_await PrepareLockedCall(request, directory, call);
   if (IsPermissionCheck(call)) co_return Freshness::kDirectoryPermissions;

@@ -15,6 +15,8 @@ constexpr size_t kMaxHolderGrantLimit = 65'536;
 constexpr size_t kMinClientCountForTimes = 64;
 // A revocation and a new grant cost a client as many calls as polling for this long.
 constexpr Duration kMinUnchangedDurationForTimes = 1s;
+// A requested grant saves only the client's CPU time, and delays the directory's next change.
+constexpr Duration kMinUnchangedDurationForRequestedTimes = 5s;
 
 const Counter kIssuedCount("epochfs_metadata_grants_issued_total", "Capability grants issued.");
 const Counter kRevocationCount("epochfs_metadata_revocations_total", "Grants revoked or recalled.");
@@ -74,6 +76,16 @@ void CapabilityTable::GrantTimes(Transaction& transaction, GrantHolder& holder,
   const Holders* clients = FindHolders({pb::CAPABILITY_PERMISSIONS, InodeId{attributes.inode()}});
   if (clients != nullptr && clients->size() >= kMinClientCountForTimes &&
       Duration(runtime_.GetWallTimeNs() - attributes.ctime_ns()) >= kMinUnchangedDurationForTimes) {
+    GrantOnInode(transaction, holder, pb::CAPABILITY_TIMES, Epoch{}, state);
+  }
+}
+
+void CapabilityTable::GrantRequestedTimes(Transaction& transaction, GrantHolder& holder,
+                                          pb::InodeState& state) {
+  const Duration unchanged_duration(runtime_.GetWallTimeNs() - state.attributes().ctime_ns());
+  if (S_ISDIR(state.attributes().mode()) &&
+      unchanged_duration >= kMinUnchangedDurationForRequestedTimes &&
+      std::ranges::count(state.grants(), pb::CAPABILITY_TIMES, &pb::Grant::capability) == 0) {
     GrantOnInode(transaction, holder, pb::CAPABILITY_TIMES, Epoch{}, state);
   }
 }

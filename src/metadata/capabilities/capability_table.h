@@ -42,6 +42,8 @@ class CapabilityTable {
   // Grants CAPABILITY_TIMES in `state` if many clients use the directory and it has not changed
   // recently. Elsewhere, polling costs less than making each change wait for other clients.
   void GrantTimes(Transaction& transaction, GrantHolder& holder, pb::InodeState& state);
+  // The same for any number of clients, if `state` is of a directory that changes rarely.
+  void GrantRequestedTimes(Transaction& transaction, GrantHolder& holder, pb::InodeState& state);
   // Ends the holder's CAPABILITY_LOOKUP on an entry that its own request removes.
   void EndLookup(Transaction& transaction, GrantHolder& holder, InodeId directory_id,
                  std::string_view name);

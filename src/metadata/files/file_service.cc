@@ -61,6 +61,8 @@ Task<Result<pb::InodeResponse>> FileService::GetInode(CallContext& call,
     pb::InodeState& state = *response.mutable_state();
     RETURN_IF_ERROR(DescribeInode(transaction, capabilities_, context, inode, state, extents_offset,
                                   request.extent_page_size()));
+    if (request.should_grant_times())
+      capabilities_.GrantRequestedTimes(transaction, context.session.grants, state);
     compactor_.ScheduleIfFragmented(inode);  // A failover may have lost the schedule.
     if (!request.should_open()) return {};
     GrantOpen(transaction, capabilities_, context, inode, state);

@@ -98,6 +98,15 @@ TEST_F(ReplyTableTest, LookupNeedsTheEntryTheInodeAndTheSearchPermission) {
   EXPECT_EQ(LookUpName(kDirectory, "file"), kMiss);
 }
 
+TEST_F(ReplyTableTest, InexactRowMissesUntilItsHandlerHasTakenTheHitCount) {
+  StoreInode(kDirectory, S_IFDIR | 0755, /*is_exact=*/false);
+  query_.is_permission_check = true;
+  for (int index = 0; index < 256; ++index) ASSERT_EQ(FindReply(FUSE_GETATTR, kDirectory), kHit);
+  EXPECT_EQ(FindReply(FUSE_GETATTR, kDirectory), kMiss);
+  EXPECT_EQ(table_.TakeInexactHitCount(kDirectory.inode()), 256U);
+  EXPECT_EQ(FindReply(FUSE_GETATTR, kDirectory), kHit);
+}
+
 TEST_F(ReplyTableTest, MissesForAnotherNodeThreadOrUser) {
   EXPECT_EQ(FindReply(FUSE_GETATTR, KernelNode(kFile.inode(), 1)), kMiss);
   ++header_.uid;

@@ -41,5 +41,51 @@ TEST(DirectoryTimesTest, EachKindOfChangeReachesEveryHolder) {
   }
 }
 
+class RequestedTimesTest : public testing::Test {
+ protected:
+  // Returns whether the client has the grants afterwards.
+  bool RecordMisses(int miss_count) {
+    EXPECT_OK(simulator_.Run(client_.GetAttributes(directory_)));
+    client_.RecordTimesMisses(directory_, miss_count);
+    simulator_.RunFor(500ms);
+    return client_.HasTimesGrants(directory_);
+  }
+
+  void CreateFile(int index) {
+    ASSERT_OK(simulator_.Run(writer_.MakeNode({}, directory_, std::to_string(index), S_IFREG)));
+  }
+
+  NamespaceFixture fixture_{
+      {.shard_count = 4, .metadata_server_count = 5, .metadata = {.split = {.max_entry_count = 6}}},
+      {},
+      /*seed=*/1,
+      /*client_count=*/2};
+  Simulator& simulator_ = fixture_.simulator();
+  Client& client_ = *fixture_.clients()[0];
+  Client& writer_ = *fixture_.clients()[1];
+  const InodeId directory_ = fixture_.GetInodeId("/a");
+};
+
+TEST_F(RequestedTimesTest, NeedsManyMissesAndAnUnchangedDirectory) {
+  CreateFile(0);
+  EXPECT_FALSE(RecordMisses(1000));
+  simulator_.RunFor(6s);
+  EXPECT_FALSE(RecordMisses(255));
+  EXPECT_TRUE(RecordMisses(1));
+}
+
+TEST_F(RequestedTimesTest, EachChangeEndsTheGrantsAlsoAfterASplit) {
+  for (int index = 0; index < 20; ++index) {
+    CreateFile(index);
+    EXPECT_FALSE(client_.HasTimesGrants(directory_));
+    ASSERT_OK_AND_ASSIGN(const auto expected, simulator_.Run(writer_.GetAttributes(directory_)));
+    ASSERT_OK_AND_ASSIGN(const auto actual, simulator_.Run(client_.GetAttributes(directory_)));
+    EXPECT_EQ(actual.ctime_ns(), expected.ctime_ns());
+    simulator_.RunFor(10s);
+    ASSERT_TRUE(RecordMisses(256)) << "index=" << index;
+  }
+  EXPECT_GT(fixture_.GetAttributes("/a").split_count(), 0);
+}
+
 }  // namespace
 }  // namespace epochfs
