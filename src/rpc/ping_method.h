@@ -7,7 +7,8 @@
 
 namespace epochfs {
 
-// Served by every RpcServer, whatever the length of its request queue. Returns its name.
+// Served by every RpcServer, whatever the length of its request queue. Returns its name, and the
+// request's payload.
 inline constexpr Method<google::protobuf::Empty, google::protobuf::StringValue> kPing{
     {98, "Ping", Role::kServer, Priority::kUrgent}};
 

@@ -384,11 +384,13 @@ class RpcServer::Impl {
 RpcServer::RpcServer(Runtime& runtime, Keyring keyring, std::string name)
     : name_(std::move(name)), impl_(std::make_unique<Impl>(runtime, std::move(keyring))) {
   using google::protobuf::StringValue;
-  Register(kPing, [this](CallContext&, google::protobuf::Empty&) -> Task<Result<StringValue>> {
-    StringValue response;
-    response.set_value(name_);
-    co_return response;
-  });
+  Register(kPing,
+           [this](CallContext& context, google::protobuf::Empty&) -> Task<Result<StringValue>> {
+             if (!context.payload.empty()) context.response_payload = {std::move(context.payload)};
+             StringValue response;
+             response.set_value(name_);
+             co_return response;
+           });
   Register(kGetMetrics, [](CallContext&, pb::GetMetricsRequest&) -> Task<Result<pb::MetricTotals>> {
     pb::MetricTotals response;
     for (const auto& [name, total] : GetMetricTotals()) (*response.mutable_totals())[name] = total;

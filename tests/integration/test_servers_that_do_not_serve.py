@@ -155,6 +155,27 @@ def test_path_that_drops_large_packets(cluster: Cluster) -> None:
     assert cluster.get_status()["recent_evictions"] == []
 
 
+@pytest.mark.parametrize("direction", ["dport", "sport"])
+def test_standby_whose_storage_path_drops_large_packets(cluster: Cluster, direction: str) -> None:
+    group_ids = restart_with_group_ids(cluster)
+    mount = cluster.mount()
+    active, standby = get_servers(cluster)
+    nodes = [node for node in cluster.list_nodes() if node.role == "storage"]
+    ports = ",".join(node.address.split(":")[1] for node in nodes)
+    value = bytes(2 * PATH_MTU_BYTES)
+    with drop_matching_packets(
+        f"meta skgid {group_ids[standby]} ct mark set 1 meta length 0",  # Marks, and drops nothing.
+        f"ct mark 1 tcp {direction} {{ {ports} }} meta length gt {PATH_MTU_BYTES}",
+    ):
+        os.setxattr(mount.path, "user.before", value)
+        cluster.kill_nodes(active)
+        os.setxattr(mount.path, "user.after", value)
+        wait_until(lambda: standby not in get_servers(cluster), f"{standby} has left shard 0")
+        messages = [problem["message"] for problem in cluster.get_status()["problems"]]
+        assert any(standby in message and "storage" in message for message in messages), messages
+    assert os.getxattr(mount.path, "user.before") == value
+
+
 def test_servers_that_cannot_reach_each_other(cluster: Cluster) -> None:
     group_ids = restart_with_group_ids(cluster)
     with check_every_shard(cluster) as scenario:

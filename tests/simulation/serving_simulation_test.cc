@@ -317,6 +317,32 @@ TEST_P(ServingTest, ShardLeavesAServerWhoseCheckpointStalls) {
   EXPECT_LT(fixture.simulator().elapsed() - start_time, 2 * kMaxStall);
 }
 
+// The probes sample 6 of the 24 storage nodes, and accept two silent ones.
+TEST_P(ServingTest, ShardLeavesASuccessorThatCannotReadItsJournal) {
+  NamespaceFixture fixture({.shard_count = 1, .metadata_server_count = 4, .storage_node_count = 24},
+                           {}, GetParam(), /*client_count=*/1);
+  Simulator& simulator = fixture.simulator();
+  std::optional<GroupId> journal_group_id;
+  simulator.AddAuditObserver([&](const SimulatedProcess&, const AuditEvent& event) {
+    if (event.type == AuditEventType::kAppendApplied && !journal_group_id)
+      journal_group_id = event.group_id;
+  });
+  fixture.cluster().GetStandbyServer(ShardId{0}).Crash();
+  fixture.ExpectSuccess({MakeFile("/before")});
+  SimulatedProcess* first_successor = nullptr;
+  simulator.AddTracePointObserver([&](SimulatedProcess& process, std::string_view name) {
+    if (name != "shard.takeover_committed" || first_successor != nullptr) return;
+    first_successor = &process;
+    for (const NodeId node_id : fixture.cluster().map().FindGroup(*journal_group_id)->node_ids)
+      simulator.network().Partition(process, fixture.cluster().GetProcess(node_id));
+  });
+  fixture.cluster().GetActiveServer(ShardId{0}).Crash();
+  const Duration start_time = simulator.elapsed();
+  fixture.ExpectSuccess({MakeFile("/after")});
+  EXPECT_NE(&fixture.cluster().GetActiveServer(ShardId{0}), first_successor);
+  EXPECT_LT(simulator.elapsed() - start_time, 40s);
+}
+
 INSTANTIATE_TEST_SUITE_P(Seeds, ServingTest,
                          testing::ValuesIn(GetTestSeeds(/*default_seed_count=*/1)));
 

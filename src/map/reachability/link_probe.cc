@@ -4,12 +4,15 @@
 
 namespace epochfs {
 
-Task<std::optional<ProbeAnswer>> SendLinkProbe(ConnectionPool& pool, Address address,
-                                               size_t padding_bytes) {
+CallOptions MakeProbeOptions() {
+  constexpr size_t kPaddingBytes = 9000;
+  return {.timeout = kProbeAttemptTimeout,
+          .payload = {Bytes::FromString(std::string(kPaddingBytes, 0))}};
+}
+
+Task<std::optional<ProbeAnswer>> SendLinkProbe(ConnectionPool& pool, Address address) {
   const RpcClient rpc(pool);
-  CallOptions options{.timeout = kProbeAttemptTimeout};
-  if (padding_bytes > 0) options.payload = {Bytes::FromString(std::string(padding_bytes, 0))};
-  const auto response = co_await rpc.Call(kProbeLink, address, {}, std::move(options));
+  const auto response = co_await rpc.Call(kProbeLink, address, {}, MakeProbeOptions());
   if (response) co_return ProbeAnswer{.uninterrupted_duration = response->uninterrupted_ms() * 1ms};
   if (IsTransientError(response.error().code)) co_return std::nullopt;
   co_return ProbeAnswer{};

@@ -20,10 +20,12 @@ struct ProbeAnswer {
 // One attempt. Returns nullopt without an answer.
 using ProbeSender = std::function<Task<std::optional<ProbeAnswer>>(ConnectionPool&)>;
 
-// Sends kProbeLink with `padding_bytes` of payload, which the server returns. A refusal of the
-// method or of the key is an answer too.
-Task<std::optional<ProbeAnswer>> SendLinkProbe(ConnectionPool& pool, Address address,
-                                               size_t padding_bytes = 0);
+// Has a payload that the server returns. It fills a jumbo frame, so that the probe fails on a path
+// that drops only large packets.
+CallOptions MakeProbeOptions();
+
+// Sends kProbeLink. A refusal of the method or of the key is an answer too.
+Task<std::optional<ProbeAnswer>> SendLinkProbe(ConnectionPool& pool, Address address);
 
 // Makes an attempt on `pool`, and after each kProbeRetryInterval another one on a new connection.
 // The attempts overlap, so that lost packets rarely fail all of them. Returns the first answer.

@@ -8,8 +8,6 @@ namespace {
 
 // Bounds the probes that an overloaded server gets from each client.
 constexpr Duration kMinCheckInterval = 2s;
-// Fills a jumbo frame, so that the probe fails on a path that drops only large packets.
-constexpr size_t kProbePaddingBytes = 9000;
 
 const pb::MetadataServerInfo* FindUpServer(const ClusterMap& map, const std::string& name) {
   const auto entry = map.metadata_servers().find(name);
@@ -34,7 +32,7 @@ Task<> SilenceReporter::RunCheck(std::string server_name, Check& check) {
   const auto send_probe = [&](ConnectionPool& pool) -> Task<std::optional<ProbeAnswer>> {
     const pb::MetadataServerInfo* server = FindUpServer(map_, server_name);
     if (server == nullptr) co_return std::nullopt;
-    co_return co_await SendLinkProbe(pool, server->address(), kProbePaddingBytes);
+    co_return co_await SendLinkProbe(pool, server->address());
   };
   co_await RunUntil(ProbeUntilAnswered(rpc_.pool(), send_probe), SendReports(server_name, check));
   check.is_silent = false;

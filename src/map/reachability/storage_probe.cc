@@ -26,7 +26,7 @@ Task<std::optional<ProbeAnswer>> StorageProbe::PingNodes(ConnectionPool& pool,
   Condition ping_ended;
   size_t pending_count = node_ids_by_domain_.size();
   const auto ping_node = [&](Address address) -> Task<> {
-    const auto response = co_await rpc.Call(kPing, address, {}, {.timeout = kProbeAttemptTimeout});
+    const auto response = co_await rpc.Call(kPing, address, {}, MakeProbeOptions());
     if (response || !IsTransientError(response.error().code)) ++answer_count;
     --pending_count;
     ping_ended.NotifyAll();

@@ -57,6 +57,7 @@ Task<Status> CheckpointDownload::DownloadFile(const pb::Checkpoint::File& file) 
                         co_await ReadImageChunk(storage_, file.extents(), offset, file.size()));
     CO_RETURN_IF_ERROR(co_await output->WriteAndSync(offset, BytesList(1, chunk)));
     offset += chunk.size();
+    downloaded_bytes_ += chunk.size();
   }
   complete_files_[file.name()] = file.SerializeAsString();
   storage_.runtime().ReachTracePoint("shard.checkpoint_file_downloaded");

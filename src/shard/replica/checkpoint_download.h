@@ -24,6 +24,8 @@ class CheckpointDownload {
 
   // The offset of the checkpoint that the directory holds completely, if any.
   std::optional<uint64_t> journal_offset() const { return journal_offset_; }
+  // Counts the bytes of all calls.
+  uint64_t downloaded_bytes() const { return downloaded_bytes_; }
 
  private:
   using FileDescriptions = std::map<std::string, std::string>;  // Serialized, by file name.
@@ -36,6 +38,7 @@ class CheckpointDownload {
   std::string directory_;
   FileDescriptions complete_files_;
   std::optional<uint64_t> journal_offset_;
+  uint64_t downloaded_bytes_ = 0;
 };
 
 }  // namespace epochfs

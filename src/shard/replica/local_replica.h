@@ -62,6 +62,8 @@ class LocalReplica {
   const pb::JournalPosition& position() const { return position_; }  // Includes the write buffer.
   // database() holds at least the journal up to this offset.
   uint64_t flushed_offset() const { return flushed_offset_; }
+  // Changes with each read of CatchUp.
+  uint64_t GetCatchUpProgress() const { return position_.offset() + download_.downloaded_bytes(); }
   KeyValueStore& database() const { return *database_; }
 
  private:

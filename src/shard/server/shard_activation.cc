@@ -84,6 +84,8 @@ Task<Status> ShardActivation::CatchUpReplica() {
                         "the journal of shard={} ends at offset={}, but offset={} was acknowledged",
                         writer_.shard_id, image.end_offset(), position.offset());
   }
+  TaskScope stall_measurement;
+  stall_measurement.Spawn(MeasureCatchUpStall());
   Backoff backoff(server_.runtime, 100ms, 5s);
   do {
     const Status status = co_await replica_.CatchUp(image);
@@ -93,6 +95,16 @@ Task<Status> ShardActivation::CatchUpReplica() {
     co_await backoff.Wait();
   } while (replica_.position().offset() < image.end_offset());
   co_return co_await replica_.Flush();
+}
+
+Task<> ShardActivation::MeasureCatchUpStall() {
+  constexpr Duration kInterval = 1s;
+  const absl::Cleanup reset_stall = [this] { catch_up_stall_ = {}; };
+  while (true) {
+    const uint64_t progress = replica_.GetCatchUpProgress();
+    co_await server_.runtime.Sleep(kInterval);
+    catch_up_stall_ = replica_.GetCatchUpProgress() == progress ? catch_up_stall_ + kInterval : 0s;
+  }
 }
 
 Task<> ShardActivation::WaitForLeaseEnd(PreviousWriter previous_writer) {
@@ -159,9 +171,9 @@ void ShardActivation::SetMemoryBudget(const ShardMemoryBudget& budget) {
 void ShardActivation::FillReport(pb::ShardReport& report) const {
   report.set_writer_instance_id(ToInteger(writer_.instance_id()));
   report.set_is_ready(is_serving());
-  const Duration stall_duration =
-      state_ ? state_->journal.GetPendingDuration()
-             : std::max(manifest_.GetRecoveryDuration() - kRecoveryGracePeriod, 0ns);
+  const Duration takeover_stall = std::max(manifest_.GetRecoveryDuration(), catch_up_stall_);
+  const Duration stall_duration = state_ ? state_->journal.GetPendingDuration()
+                                         : std::max(takeover_stall - kRecoveryGracePeriod, 0ns);
   report.set_journal_stall_ms(stall_duration / 1ms);
   if (!is_serving()) return;
   state_->checkpointer.FillReport(report);

@@ -37,6 +37,7 @@ class ShardActivation {
 
   Task<Status> TakeOver();
   Task<Status> CatchUpReplica();
+  Task<> MeasureCatchUpStall();
   Task<> WaitForLeaseEnd(PreviousWriter previous_writer);
   Task<Status> Serve();
 
@@ -49,6 +50,7 @@ class ShardActivation {
   ShardWriter writer_;
   JournalManifest manifest_{writer_};
   StandbyTracker standby_{server_.runtime, manifest_};
+  Duration catch_up_stall_{};  // Since the last read of the journal or the checkpoint.
   bool are_earlier_leases_over_ = false;
   std::unique_ptr<RecoveredState> state_;
   ShardServices* services_ = nullptr;      // In the frame of Serve.
