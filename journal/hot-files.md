@@ -13,3 +13,39 @@ grant changes the content without a new version, and its start drops pages only 
 | --- | --- | --- |
 | Before | 0.14; 0.15 | 0.49; 0.50 |
 | With retained pages | 0.18; 0.17; 0.27 | 0.28; 0.25; 0.16 |
+
+## Reads
+
+Each `read` passed through the event loop, which copied the data out of the reclaimable cache and often wrote the reply too. Six readers of one
+file therefore shared one core.
+
+| Option | Result |
+| --- | --- |
+| The visible inode's page cache, with one `GETATTR` per read | Not built. A read takes one request either way. The kernel copies page by page, so a read could have half of a write, and a cached open makes a later passthrough open of that inode fail |
+| Passthrough reads from the hidden inode | Not built. It is the only way to a local disk's time, but has the same torn reads, and no request at which to check the lease |
+| Replies straight from the reclaimable pages | Wrong: the kernel can take a page between the check and the write, which then delivers zeros |
+| Dirtying those pages during a readahead, to cancel `MADV_FREE` | Not built. It saves one copy, a fifth of the CPU time, but makes the memory unreclaimable and needs a TLB flush per chunk |
+| **`ReadTable`: weak references to the cached data, for the receiving threads** | Chosen |
+
+A handle enters the table at its second full read, so a file that is read in one call costs nothing. The table's references are weak, and the cache's
+limits and eviction order still decide what stays. A thread copies a range, checks that its pages are intact, and otherwise leaves the read to its handler.
+
+A file's ranges outlive its validity. Any other use of the inode suspends the file, and the next handler's read makes it valid again in a few
+microseconds, with the same ranges if the content version is the same. So the table needs no list of the operations that change content.
+
+| The handler would | So a read hits only if |
+| --- | --- |
+| Check the grant, the barrier and the lease | The client has exported the inode, and the lease has not ended |
+| Wait for this mount's writes and stores | The mount has no writable open of the file |
+| Raise the kernel's size, or drop older pages | Neither was needed at the last handler's read, and nothing has been reported since |
+| Take a snapshot for a split call | The request is below 768 KiB, is short, or is the whole call, and the handle has no snapshot |
+| Inspect an io_uring call | The flags are those of the last handler's read, and no poll has followed it |
+| Fill a buffer that is a writable mapping | The mount has no such mapping |
+
+While several threads read 32 KiB or more, one receiving thread waits for the next request whenever all others are copying. Without that, the reread
+took 0.50 to 0.68 s.
+
+| Seconds, at a load average of 20 to 60 | Local disk | Before | With the table |
+| --- | --- | --- | --- |
+| Six processes read 512 MiB in calls of 128 KiB | 0.11 to 0.18 | 0.61; 0.63 | 0.31 to 0.52 |
+| One reads 32 MiB in calls of 4 KiB | 0.014 to 0.019 | 0.19; 0.17 | 0.08 to 0.26 |

@@ -35,6 +35,8 @@ class ReclaimableBuffer {
   bool IsFirstPageResident() const;
 
   size_t size() const { return size_; }
+  // Only the methods above tell whether the content is intact.
+  std::string_view view() const { return {mapping_.get(), size_}; }
 
  private:
   // A divisor of every page size.

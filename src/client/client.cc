@@ -103,6 +103,23 @@ std::optional<ExportedEntry> Client::ExportEntry(InodeId directory, std::string_
   return supervisor_->instance().namespace_reader().ExportEntry(directory, name);
 }
 
+std::optional<ExportedAttributes> Client::ExportOpenFile(FileHandle file) {
+  const Result<FilePointer> open_file = supervisor_->FindFile(file);
+  if (!open_file || !supervisor_->IsInstanceUsable()) return std::nullopt;
+  return supervisor_->instance().file_reader().ExportOpenFile(**open_file);
+}
+
+std::vector<CachedRange> Client::ExportCachedRanges(FileHandle file, uint64_t offset,
+                                                    uint64_t length) {
+  const FilePointer open_file = supervisor_->FindFile(file).value();
+  return supervisor_->instance().file_reader().ExportCachedRanges(*open_file, offset, length);
+}
+
+void Client::RecordExportedReads(FileHandle file, uint64_t byte_count, uint64_t end_offset) {
+  if (const Result<FilePointer> open_file = supervisor_->FindFile(file))
+    supervisor_->instance().file_reader().RecordExportedReads(**open_file, byte_count, end_offset);
+}
+
 void Client::SetExportObserver(ExportObserver* observer) {
   supervisor_->options().export_observer = observer;
 }

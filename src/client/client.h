@@ -18,6 +18,7 @@
 #include <vector>
 
 #include "base/bytes.h"
+#include "client/cache/cached_range.h"
 #include "client/client_types.h"
 #include "proto/metadata.pb.h"
 #include "rpc/rpc_client.h"
@@ -77,6 +78,13 @@ class Client {
   // could answer now, and for a file that is open or that an operation uses.
   std::optional<ExportedAttributes> ExportAttributes(InodeId inode);
   std::optional<ExportedEntry> ExportEntry(InodeId directory, std::string_view name);
+  // The same for an open file, unless this client has it open for writing.
+  std::optional<ExportedAttributes> ExportOpenFile(FileHandle file);
+  // Must directly follow a success of that. Returns the cached data of a read of a positive
+  // `length` and of the next reads, in ascending order. It belongs to the exported content version.
+  std::vector<CachedRange> ExportCachedRanges(FileHandle file, uint64_t offset, uint64_t length);
+  // Counts the reads that such data has answered. The last one has ended at `end_offset`.
+  void RecordExportedReads(FileHandle file, uint64_t byte_count, uint64_t end_offset);
   // `observer` may be null.
   void SetExportObserver(ExportObserver* observer);
   // Returns whether a grant keeps other clients from changing a file with these `attributes`.

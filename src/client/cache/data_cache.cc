@@ -84,6 +84,36 @@ void DataCache::Prefetch(std::span<const pb::Extent> extents, uint64_t file_size
   });
 }
 
+uint64_t DataCache::ExportRanges(std::span<const pb::Extent> extents, uint64_t max_heap_bytes,
+                                 std::vector<CachedRange>& ranges) {
+  uint64_t heap_bytes = 0;
+  bool is_stopped = false;
+  ConsumeExtents(extents, [&](const pb::Extent& extent) -> uint64_t {
+    if (is_stopped) return extent.length();
+    std::optional<CachedRange> range =
+        reclaimable_cache_.ExportPrefix(GetPosition(extent), extent.length());
+    if (const auto block_range = FindBlock(extent); block_range && heap_bytes < max_heap_bytes) {
+      range = ExportBlock(*block_range);
+      heap_bytes += block_range->length;
+    }
+    is_stopped = !range;
+    if (is_stopped) return extent.length();
+    range->offset = extent.offset();
+    return ranges.emplace_back(*std::move(range)).data.size();
+  });
+  return heap_bytes;
+}
+
+std::optional<CachedRange> DataCache::ExportBlock(const BlockRange& range) {
+  Block& block = *range.block;
+  if (!block.loaded.is_set() || !block.data) return std::nullopt;
+  if (!block.exported_data) block.exported_data = std::make_shared<const Bytes>(*block.data);
+  const uint64_t end_offset = range.block_offset + range.length;
+  RecordUse(block, end_offset - std::min(block.read_bytes, end_offset));
+  return CachedRange{.data = block.data->view().substr(range.block_offset, range.length),
+                     .owner = block.exported_data};
+}
+
 std::optional<DataCache::BlockRange> DataCache::FindBlock(const pb::Extent& extent) const {
   const auto next = blocks_.upper_bound(GetPosition(extent));
   if (next == blocks_.end() || next->second->position > GetPosition(extent)) return std::nullopt;

@@ -26,6 +26,10 @@ class DataCache {
                                uint64_t end_offset, uint64_t file_size);
   // Starts to load `extents`, unless the loads in flight already fill the readahead capacity.
   void Prefetch(std::span<const pb::Extent> extents, uint64_t file_size);
+  // Appends the loaded data of `extents` to `ranges`, which counts as its first read. Stops at the
+  // first other byte, or once it has added `max_heap_bytes` of the heap. Returns that amount.
+  uint64_t ExportRanges(std::span<const pb::Extent> extents, uint64_t max_heap_bytes,
+                        std::vector<CachedRange>& ranges);
 
   uint64_t readahead_capacity_bytes() const { return unread_capacity_bytes_; }
 
@@ -39,6 +43,7 @@ class DataCache {
     uint64_t file_size = 0;
     uint64_t read_bytes = 0;  // The sum over all reads.
     Result<Bytes> data;
+    std::shared_ptr<const Bytes> exported_data;  // The owner for a CachedRange.
     Event loaded;
   };
   struct BlockRange {
@@ -54,6 +59,7 @@ class DataCache {
   std::optional<BlockRange> CopyReclaimableBlock(const pb::Extent& extent);
   BlockRange StartLoad(pb::Extent extent, uint64_t file_size);
 
+  std::optional<CachedRange> ExportBlock(const BlockRange& range);
   Task<> LoadBlock(std::shared_ptr<Block> block, pb::Extent extent);
   // May evict any loaded block, `block` too.
   void RecordUse(Block& block, uint64_t read_bytes);

@@ -26,23 +26,40 @@ Bytes ReclaimableCache::CopyPrefix(SegmentPosition position, uint64_t max_length
   const std::optional<Range> range = FindPrefix(position, max_length);
   if (!range) return {};
   Chunk& chunk = *range->chunk;
-  std::optional<Bytes> copy = chunk.buffer.CopyRange(range->buffer_offset, range->length);
+  std::optional<Bytes> copy = chunk.buffer->CopyRange(range->buffer_offset, range->length);
   if (!copy) {
     EraseChunk(chunk);
     return {};
   }
+  RecordReread(chunk);
+  return *std::move(copy);
+}
+
+std::optional<CachedRange> ReclaimableCache::ExportPrefix(SegmentPosition position,
+                                                          uint64_t max_length) {
+  const std::optional<Range> range = FindPrefix(position, max_length);
+  if (!range || !range->chunk->is_linked()) return std::nullopt;
+  Chunk& chunk = *range->chunk;
+  chunk.is_exported = true;
+  RecordReread(chunk);
+  return CachedRange{.data = chunk.buffer->view().substr(range->buffer_offset, range->length),
+                     .owner = chunk.buffer,
+                     .buffer = chunk.buffer.get()};
+}
+
+void ReclaimableCache::RecordReread(Chunk& chunk) {
   if (chunk.is_linked()) {
     chunk.queue->sealed_chunks.Remove(chunk);
     reread_.sealed_chunks.MarkUsed(chunk, kChunkSize);
   }
   chunk.queue = &reread_;
-  return *std::move(copy);
 }
 
 uint64_t ReclaimableCache::GetPrefixLength(SegmentPosition position, uint64_t max_length) {
   const std::optional<Range> range = FindPrefix(position, max_length);
   if (!range) return 0;
-  if (range->chunk->buffer.IsRangeIntact(range->buffer_offset, range->length)) return range->length;
+  if (range->chunk->buffer->IsRangeIntact(range->buffer_offset, range->length))
+    return range->length;
   EraseChunk(*range->chunk);
   return 0;
 }
@@ -67,14 +84,16 @@ void ReclaimableCache::StoreBlock(Queue& queue, SegmentPosition position, std::s
       queue.open_chunk->queue = &queue;
     }
     Chunk& chunk = *queue.open_chunk;
-    const Range range{
-        .chunk = &chunk, .buffer_offset = chunk.buffer.size(), .length = chunk.buffer.Append(data)};
+    const Range range{.chunk = &chunk,
+                      .buffer_offset = chunk.buffer->size(),
+                      .length = chunk.buffer->Append(data)};
     data.remove_prefix(range.length);
     position.second += range.length;
     ranges_[position] = range;
     chunk.range_keys.push_back(position);
-    if (chunk.buffer.size() < kChunkSize && chunk.range_keys.size() < kMaxChunkRangeCount) continue;
-    chunk.buffer.Seal();
+    if (chunk.buffer->size() < kChunkSize && chunk.range_keys.size() < kMaxChunkRangeCount)
+      continue;
+    chunk.buffer->Seal();
     chunk.queue->sealed_chunks.MarkUsed(chunk, kChunkSize);
     queue.open_chunk = nullptr;
   }
@@ -83,12 +102,16 @@ void ReclaimableCache::StoreBlock(Queue& queue, SegmentPosition position, std::s
 ReclaimableCache::Chunk* ReclaimableCache::AllocateChunk(const Queue& queue) {
   // The index and the page tables of reclaimed chunks would otherwise grow to the capacity.
   for (RecencyList<Chunk>* chunks : {&read_once_.sealed_chunks, &reread_.sealed_chunks}) {
-    while (!chunks->empty() && !chunks->begin()->buffer.IsFirstPageResident())
+    while (!chunks->empty() && !chunks->begin()->buffer->IsFirstPageResident())
       EraseChunk(*chunks->begin());
   }
   if (Chunk* const chunk = PopChunkToReuse(queue)) {
-    ClearChunk(*chunk);
-    return chunk;
+    if (!chunk->is_exported) {
+      RemoveRanges(*chunk);
+      chunk->buffer->Clear();
+      return chunk;
+    }
+    EraseChunk(*chunk);
   }
   if (size_bytes() + kChunkSize > capacity_bytes_) return nullptr;
   std::optional<ReclaimableBuffer> buffer = prefaulter_.TakeBuffer();
@@ -109,17 +132,16 @@ ReclaimableCache::Chunk* ReclaimableCache::PopChunkToReuse(const Queue& queue) {
   return (should_evict_reread ? reread_ : read_once_).sealed_chunks.PopIfAbove(0);
 }
 
-void ReclaimableCache::ClearChunk(Chunk& chunk) {
+void ReclaimableCache::RemoveRanges(Chunk& chunk) {
   for (const SegmentPosition& key : std::exchange(chunk.range_keys, {})) {
     const auto range = ranges_.find(key);
     if (range != ranges_.end() && range->second.chunk == &chunk) ranges_.erase(range);
   }
   chunk.queue->sealed_chunks.Remove(chunk);
-  chunk.buffer.Clear();
 }
 
 void ReclaimableCache::EraseChunk(Chunk& chunk) {
-  ClearChunk(chunk);
+  RemoveRanges(chunk);
   chunks_.erase(uint64_t{chunk.id});
 }
 

@@ -9,6 +9,7 @@
 #include "base/generational_map.h"
 #include "base/recency_list.h"
 #include "client/cache/buffer_prefaulter.h"
+#include "client/cache/cached_range.h"
 
 namespace epochfs {
 
@@ -30,6 +31,8 @@ class ReclaimableCache {
   Bytes CopyPrefix(SegmentPosition position, uint64_t max_length);
   // Returns the size that CopyPrefix would return. Does not count as a read.
   uint64_t GetPrefixLength(SegmentPosition position, uint64_t max_length);
+  // Returns a reference to those bytes, unless their chunk is still being filled. Counts as a read.
+  std::optional<CachedRange> ExportPrefix(SegmentPosition position, uint64_t max_length);
 
   // Includes the pages that the kernel has reclaimed.
   uint64_t size_bytes() const { return chunks_.size() * ReclaimableBuffer::kCapacity; }
@@ -38,11 +41,13 @@ class ReclaimableCache {
   struct Queue;
   // The unit of eviction.
   struct Chunk : RecencyListEntry {
-    Chunk(uint64_t chunk_id, ReclaimableBuffer memory) : id(chunk_id), buffer(std::move(memory)) {}
+    Chunk(uint64_t chunk_id, ReclaimableBuffer memory)
+        : id(chunk_id), buffer(std::make_shared<ReclaimableBuffer>(std::move(memory))) {}
 
     uint64_t id;
-    ReclaimableBuffer buffer;
-    Queue* queue = nullptr;  // Its sealed_chunks has this chunk once the buffer is sealed.
+    std::shared_ptr<ReclaimableBuffer> buffer;
+    bool is_exported = false;  // Other threads may then read the buffer, so it never changes.
+    Queue* queue = nullptr;    // Its sealed_chunks has this chunk once the buffer is sealed.
     std::vector<SegmentPosition> range_keys;
   };
   struct Queue {
@@ -56,12 +61,13 @@ class ReclaimableCache {
   };
 
   std::optional<Range> FindPrefix(SegmentPosition position, uint64_t max_length) const;
+  void RecordReread(Chunk& chunk);
   void StoreBlock(Queue& queue, SegmentPosition position, std::string_view data);
   // Returns an empty chunk, or nullptr.
   Chunk* AllocateChunk(const Queue& queue);
   // Returns nullptr if `queue` may grow instead.
   Chunk* PopChunkToReuse(const Queue& queue);
-  void ClearChunk(Chunk& chunk);
+  void RemoveRanges(Chunk& chunk);
   void EraseChunk(Chunk& chunk);
 
   const uint64_t capacity_bytes_;

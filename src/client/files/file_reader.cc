@@ -16,6 +16,7 @@ const Counter kReadBytes("epochfs_client_read_bytes_total", "Bytes of successful
 constexpr uint64_t kMinReadaheadBytes = 128 * kKiB;
 constexpr uint64_t kMaxReadaheadBytes = 16 * kMiB;
 constexpr size_t kMaxOpenFileExtentCount = 256 * kKiB;
+constexpr uint64_t kMaxExportedReadaheadBytes = 2 * kMiB;
 constexpr uint32_t kPageGrowthFactor = 4;
 
 // Returns the first offset from `offset` on that `extents` do not cover.
@@ -76,6 +77,39 @@ Task<Result<uint64_t>> FileReader::Seek(std::shared_ptr<OpenFile> file, uint64_t
 Task<Result<std::vector<pb::Extent>>> FileReader::ListExtents(std::shared_ptr<OpenFile> file) {
   CO_ASSIGN_OR_RETURN(MappedRange range, co_await MapRange(*file, 0, kMaxFileSize));
   co_return std::move(range.extents);
+}
+
+std::optional<ExportedAttributes> FileReader::ExportOpenFile(const OpenFile& file) {
+  if (file.inode().writable_open_count > 0) return std::nullopt;
+  return namespace_reader_.ExportInode(file.inode());
+}
+
+// Doubling keeps the cost proportional to the result.
+std::vector<CachedRange> FileReader::ExportCachedRanges(const OpenFile& file, uint64_t offset,
+                                                        uint64_t length) {
+  const FileLayout& layout = file.inode().layout;
+  const uint64_t max_end_offset =
+      std::min(offset + kMaxReadaheadBytes, file.inode().GetVisibleAttributes().size());
+  // The next read beyond the heap's part continues the readahead, which must not run out before.
+  const uint64_t max_heap_bytes = length + kMaxExportedReadaheadBytes;
+  std::vector<CachedRange> ranges;
+  for (uint64_t heap_bytes = 0; offset < max_end_offset && heap_bytes < max_heap_bytes;) {
+    length *= 2;
+    const uint64_t end_offset = std::min(offset + length, max_end_offset);
+    const uint64_t known_length = layout.FindUnknownOffset(offset, end_offset) - offset;
+    if (known_length == 0) break;
+    heap_bytes += data_cache_.ExportRanges(layout.FindExtents(offset, known_length),
+                                           max_heap_bytes - heap_bytes, ranges);
+    if (ranges.empty() || ranges.back().GetEndOffset() != end_offset) break;
+    offset = end_offset;
+  }
+  return ranges;
+}
+
+void FileReader::RecordExportedReads(OpenFile& file, uint64_t byte_count, uint64_t end_offset) {
+  file.readahead().next_offset = end_offset;
+  activity_.GetTotals(file.opener().uid()).read_bytes += byte_count;
+  kReadBytes.Increment(static_cast<double>(byte_count));
 }
 
 Task<Result<FileReader::MappedRange>> FileReader::MapRange(const OpenFile& file, uint64_t offset,

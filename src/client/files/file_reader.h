@@ -21,6 +21,10 @@ class FileReader {
   Task<Result<BytesList>> Read(std::shared_ptr<OpenFile> file, uint64_t offset, uint64_t length);
   Task<Result<uint64_t>> Seek(std::shared_ptr<OpenFile> file, uint64_t offset, int whence);
   Task<Result<std::vector<pb::Extent>>> ListExtents(std::shared_ptr<OpenFile> file);
+  std::optional<ExportedAttributes> ExportOpenFile(const OpenFile& file);
+  std::vector<CachedRange> ExportCachedRanges(const OpenFile& file, uint64_t offset,
+                                              uint64_t length);
+  void RecordExportedReads(OpenFile& file, uint64_t byte_count, uint64_t end_offset);
 
  private:
   // The mapping of a range at one moment.

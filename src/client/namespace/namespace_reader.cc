@@ -302,16 +302,18 @@ bool NamespaceReader::HasAttributesGrant(const pb::Attributes& attributes) {
 
 std::optional<ExportedAttributes> NamespaceReader::ExportAttributes(InodeId inode_id) {
   const InodeReference inode = cache_.GetInode(inode_id);
-  if ((!inode->is_directory() && inode->reference_count > 1) ||
-      !TryUseCache(*inode, Freshness::kDirectoryPermissions)) {
-    return std::nullopt;
-  }
-  inode->is_exported = true;
+  if (!inode->is_directory() && inode->reference_count > 1) return std::nullopt;
+  return ExportInode(*inode);
+}
+
+std::optional<ExportedAttributes> NamespaceReader::ExportInode(CachedInode& inode) {
+  if (!TryUseCache(inode, Freshness::kDirectoryPermissions)) return std::nullopt;
+  inode.is_exported = true;
   return ExportedAttributes{
-      .attributes = inode->GetVisibleAttributes(),
-      .is_exact = !inode->is_directory() ||
-                  (inode->attributes.split_count() == 0 && TryUseCache(*inode, Freshness::kExact)),
-      .lease = sessions_.GetSession(inode_id).GetExportLease()};
+      .attributes = inode.GetVisibleAttributes(),
+      .is_exact = !inode.is_directory() ||
+                  (inode.attributes.split_count() == 0 && TryUseCache(inode, Freshness::kExact)),
+      .lease = sessions_.GetSession(inode.id).GetExportLease()};
 }
 
 std::optional<ExportedEntry> NamespaceReader::ExportEntry(InodeId directory,

@@ -30,6 +30,8 @@ class NamespaceReader {
   Task<> RequestTimesGrants(InodeId directory);
   bool HasAttributesGrant(const pb::Attributes& attributes);
   std::optional<ExportedAttributes> ExportAttributes(InodeId inode_id);
+  // The same, but also for a file that is in use.
+  std::optional<ExportedAttributes> ExportInode(CachedInode& inode);
   std::optional<ExportedEntry> ExportEntry(InodeId directory, std::string_view name);
   bool IsKnownUnlinked(InodeId inode_id) const { return cache_.IsKnownUnlinked(inode_id); }
 

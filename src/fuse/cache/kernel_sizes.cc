@@ -284,6 +284,11 @@ Task<Status> KernelSizes::PrepareReadReply(KernelNode node, uint64_t last_offset
   co_return co_await FollowCurrentSize(node);
 }
 
+bool KernelSizes::HasReportedSize(KernelNode node, uint64_t size) {
+  const OpenNode* state = FindNode(node);
+  return state != nullptr && state->sizes.last == size;
+}
+
 Task<> KernelSizes::WaitForChangingThread(KernelNode node, ChangeReply::Stage stage) {
   OpenNode& state = AcquireNode(node);
   const absl::Cleanup release_node = [&] { ReleaseNode(node); };

@@ -114,6 +114,8 @@ class KernelSizes {
   Task<Status> PreparePageRead(KernelNode node, FileHandle file, uint64_t offset, uint64_t length);
   // The same before the reply to a direct read which shows that a byte may be at `last_offset`.
   Task<Status> PrepareReadReply(KernelNode node, uint64_t last_offset);
+  // If so, that does nothing for a file of `size`. The end of that invalidates the file's rows.
+  bool HasReportedSize(KernelNode node, uint64_t size);
   // Waits until the thread of RecordChangingThread has applied its reply up to `stage`.
   Task<> WaitForChangingThread(KernelNode node,
                                ChangeReply::Stage stage = ChangeReply::Stage::kAttributesStored);

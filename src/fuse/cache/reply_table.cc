@@ -79,9 +79,11 @@ Outcome ReplyTable::FindReply(const Query& query, TableReply& reply) {
       caller.credentials.gid() != header.gid) {
     return Outcome::kMiss;
   }
-  const Outcome outcome = header.opcode == FUSE_GETATTR  ? AnswerGetattr(query, caller, reply)
-                          : header.opcode == FUSE_LOOKUP ? AnswerLookup(query, caller, reply)
-                                                         : AnswerXattr(query, caller, reply);
+  if (header.opcode == FUSE_READ) caller.hits.trace = Trace::kEmpty;
+  const Outcome outcome = header.opcode == FUSE_READ      ? Outcome::kHit
+                          : header.opcode == FUSE_GETATTR ? AnswerGetattr(query, caller, reply)
+                          : header.opcode == FUSE_LOOKUP  ? AnswerLookup(query, caller, reply)
+                                                          : AnswerXattr(query, caller, reply);
   if (outcome != Outcome::kHit) return outcome;
   ++caller.hits.count;
   if (caller.hits.trace != Trace::kUnchanged)
@@ -250,6 +252,7 @@ void ReplyTable::StoreEntry(KernelNode parent, std::string_view name, KernelNode
 }
 
 void ReplyTable::InvalidateAttributes(InodeId inode) {
+  read_table_.Suspend(inode);
   const auto row = inodes_.find(inode);
   if (row == inodes_.end()) return;
   const absl::MutexLock lock(&mutex_);
@@ -273,11 +276,13 @@ void ReplyTable::InvalidateAllEntries(InodeId directory) {
 }
 
 void ReplyTable::InvalidateFile(InodeId inode) {
+  read_table_.Suspend(inode);
   const auto row = inodes_.find(inode);
   if (row != inodes_.end() && !S_ISDIR(row->second.attributes.mode())) InvalidateAttributes(inode);
 }
 
 void ReplyTable::InvalidateAllRows() {
+  read_table_.SuspendAll();
   decltype(inodes_) inodes;  // These two are destroyed after the unlock.
   decltype(entries_) entries;
   const absl::MutexLock lock(&mutex_);

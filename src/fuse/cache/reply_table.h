@@ -22,6 +22,7 @@
 #include <vector>
 
 #include "client/client_types.h"
+#include "fuse/cache/read_table.h"
 #include "fuse/names/lookup_history.h"
 
 namespace epochfs::fuse {
@@ -34,6 +35,7 @@ struct TableReply {
 
   fuse_out_header header{};
   std::array<char, 256> body;
+  BytesList data;  // Replaces `body` for a read.
   std::unique_ptr<std::atomic<uint32_t>, CountDecrementer> unsent_guard;
 };
 
@@ -76,9 +78,12 @@ class ReplyTable final : public ExportObserver {
   };
   using HitsVisitor = absl::FunctionRef<void(pid_t, const Hits&)>;
 
-  // Fills `reply` for a hit.
+  // Fills `reply` for a hit. For a read, it only admits the caller, and leaves the data to
+  // ReadTable.
   Outcome FindReply(const Query& query, TableReply& reply);
 
+  // The methods that invalidate a file's row also suspend the file there.
+  ReadTable& read_table() { return read_table_; }
   void set_root(KernelNode root) { root_ = root; }
   // A row that `is_held` answers only the lookups of its directory.
   void StoreAttributes(KernelNode node, ExportedAttributes exported, bool is_held,
@@ -152,6 +157,7 @@ class ReplyTable final : public ExportObserver {
   Outcome AnswerXattr(const Query& query, Caller& caller, TableReply& reply) const;
   static void RecordStep(const Query& query, Hits& hits);
 
+  ReadTable read_table_;
   KernelNode root_ = FUSE_ROOT_ID;
   std::atomic<uint64_t> report_sequence_ = 0;
   std::vector<UnsentCount> unsent_reply_counts_{1024};

@@ -3,7 +3,9 @@
 #include <thread>
 
 #include "base/metrics.h"
+#include "fuse/caller/call_buffers.h"
 #include "fuse/caller/path_calls.h"
+#include "fuse/caller/split_reads.h"
 
 namespace epochfs::fuse {
 namespace {
@@ -37,7 +39,10 @@ void CountHit() {
 
 }  // namespace
 
-bool TableResponder::IsQuery(const fuse_in_header& header) {
+bool TableResponder::IsQuery(std::string_view message) {
+  const auto header = ConsumeStruct<fuse_in_header>(message);
+  // Only a read into the page cache has no owner.
+  if (header.opcode == FUSE_READ) return ConsumeStruct<fuse_read_in>(message).lock_owner != 0;
   return header.opcode == FUSE_GETATTR || header.opcode == FUSE_LOOKUP ||
          header.opcode == FUSE_GETXATTR || header.opcode == FUSE_LISTXATTR;
 }
@@ -45,6 +50,8 @@ bool TableResponder::IsQuery(const fuse_in_header& header) {
 bool TableResponder::FindReply(std::string_view message, bool may_block, TableReply& reply) const {
   const auto header = ConsumeStruct<fuse_in_header>(message);
   ReplyTable::Query query{.header = header, .time = ReadLeaseClock()};
+  if (header.opcode == FUSE_READ)
+    return FindReadReply(query, ConsumeStruct<fuse_read_in>(message), may_block, reply);
   if (header.opcode == FUSE_GETATTR) {
     if (ConsumeStruct<fuse_getattr_in>(message).getattr_flags != 0) return false;
   } else if (header.opcode != FUSE_LOOKUP) {
@@ -68,6 +75,29 @@ bool TableResponder::FindReply(std::string_view message, bool may_block, TableRe
     outcome = table_.FindReply(query, reply);
   }
   if (outcome != ReplyTable::Outcome::kHit) return false;
+  CountHit();
+  return true;
+}
+
+bool TableResponder::FindReadReply(const ReplyTable::Query& query, const fuse_read_in& request,
+                                   bool may_block, TableReply& reply) const {
+  const auto is_whole_call = [&] {
+    const auto thread_id = static_cast<pid_t>(query.header.pid);
+    const std::optional<SystemCall> call = ReadSystemCall(thread_id, may_block);
+    return call && IsReadCall(*call) && !IsVectorCall(*call) &&
+           GetBufferListSize(ReadBufferList(inspector_, thread_id, *call)) == request.size;
+  };
+  // The parts of a split call need one snapshot. A short result ends the call.
+  const auto may_read = [&](uint64_t size) {
+    return size < std::max<size_t>(request.size, SplitReads::kMinSplitRequestSize) ||
+           is_whole_call();
+  };
+  std::optional<BytesList> data = table_.read_table().FindData(
+      {FileHandle{request.fh}, request.flags, request.offset, request.size}, query.time, may_read);
+  if (!data || table_.FindReply(query, reply) != ReplyTable::Outcome::kHit) return false;
+  table_.read_table().RecordHit(FileHandle{request.fh}, request.offset, GetTotalSize(*data));
+  reply.header.len += GetTotalSize(*data);
+  reply.data = *std::move(data);
   CountHit();
   return true;
 }

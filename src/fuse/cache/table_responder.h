@@ -18,12 +18,14 @@ class TableResponder {
       : table_(table), inspector_(inspector), mount_point_(mount_point) {}
 
   // Returns whether the table has rows for such requests. Their order does not matter.
-  static bool IsQuery(const fuse_in_header& header);
+  static bool IsQuery(std::string_view message);
   // `message` is a query. Returns false if its handler must answer it. If `may_block`, this can
   // wait for a page fault of the caller, and so for other requests.
   bool FindReply(std::string_view message, bool may_block, TableReply& reply) const;
 
  private:
+  bool FindReadReply(const ReplyTable::Query& query, const fuse_read_in& request, bool may_block,
+                     TableReply& reply) const;
   std::optional<SystemCall> ReadSystemCall(pid_t thread_id, bool may_block) const;
 
   ReplyTable& table_;

@@ -5,9 +5,6 @@
 namespace epochfs::fuse {
 namespace {
 
-// The first request of a split call with up to 32 buffers has at least this size. Inspecting the
-// smaller ones would take longer than answering them.
-constexpr size_t kMinSplitRequestSize = 768 * kKiB;
 // A stalled large read must not delay a call that is barely above one request.
 constexpr uint64_t kMaxUnaccountedSize = 2 * kMiB;
 // The other snapshots can wait for unavailable storage nodes.

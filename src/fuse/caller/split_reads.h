@@ -21,6 +21,10 @@ namespace epochfs::fuse {
 // snapshot. A call that cannot be inspected is read request by request. See journal/split-reads.md.
 class SplitReads {
  public:
+  // The first request of a split call with up to 32 buffers has at least this size. Inspecting the
+  // smaller ones would take longer than answering them.
+  static constexpr size_t kMinSplitRequestSize = 768 * kKiB;
+
   struct File {
     InodeId inode{};
     FileHandle handle{};
@@ -31,6 +35,10 @@ class SplitReads {
 
   // Returns the data for the direct read `request`.
   Task<Result<BytesList>> ReadPart(CallingThread& request, File file, uint64_t offset, size_t size);
+  bool HasSnapshot(FileHandle file) const {
+    const auto entry = snapshots_.find(file);
+    return entry != snapshots_.end() && !entry->second.empty();
+  }
   void RecordClose(FileHandle file) { snapshots_.erase(file); }
 
  private:

@@ -4,6 +4,7 @@
 
 #include "client/paths.h"
 #include "fuse/cache/entry_replies.h"
+#include "fuse/cache/read_table_updates.h"
 #include "fuse/caller/io_uring_guard.h"
 #include "fuse/caller/read_buffer.h"
 #include "fuse/names/restarted_create.h"
@@ -21,6 +22,8 @@ constexpr Duration kCreateRetryInterval = 1ms;
 constexpr int kMaxShortPageReadCount = 64;
 
 void RecordClose(MountState& mount, KernelNode node, FileHandle file, int flags) {
+  RecallReads(mount, file);
+  mount.reply_table.read_table().RemoveHandle(file);
   mount.kernel_sizes.RecordClose(node, file, flags);
   mount.file_nodes.RecordClose(node, file);
   mount.kernel_sizes.SetEvicted(node, !mount.file_nodes.CheckNotEvicted(node));
@@ -230,6 +233,7 @@ Task<Status> ReadIntoBuffer(Request& request, KernelNode node, FileHandle file, 
                             uint64_t offset, size_t size) {
   MountState& mount = request.mount();
   PageCache& page_cache = mount.page_cache;
+  RecallReads(mount, file);
   CO_RETURN_IF_ERROR(co_await CheckIoUringTransfer(request, mount.io_uring_tracker, node.inode(),
                                                    {file, open_flags, /*is_write=*/false, offset}));
   CO_ASSIGN_OR_RETURN(BytesList data,
@@ -239,7 +243,10 @@ Task<Status> ReadIntoBuffer(Request& request, KernelNode node, FileHandle file, 
     CO_RETURN_IF_ERROR(co_await mount.kernel_sizes.PrepareReadReply(node, last_offset));
   }
   CO_RETURN_IF_ERROR(co_await page_cache.PrepareReadReply(node.inode()));
+  PublishReads(mount, node, {file, static_cast<uint32_t>(open_flags), offset, size},
+               GetTotalSize(data));
   if (!page_cache.MayHaveAnyWritableMapping()) {
+    mount.session.reply_writers().RecordReadSize(GetTotalSize(data));
     ReplyWithData(request, std::move(data), /*allows_threaded_reply=*/true);
     co_return {};
   }

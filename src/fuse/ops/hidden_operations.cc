@@ -37,6 +37,8 @@ Task<Status> ReadPages(Request& request, KernelNode node, size_t size, uint64_t 
                       co_await page_cache.ReadHiddenPages(file, offset, size, request.thread(),
                                                           [&] { return request.is_answered(); }));
   if (request.is_answered()) co_return {};
+  // The page may become the buffer of a direct read; see FillReadBuffer.
+  if (page_cache.MayHaveAnyWritableMapping()) request.mount().reply_table.read_table().SuspendAll();
   ReplyWithData(request, data, /*allows_threaded_reply=*/false);
   page_cache.RecordLoadedPages(file, offset, data);
   co_return {};

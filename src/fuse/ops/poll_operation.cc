@@ -1,5 +1,6 @@
 #include <poll.h>
 
+#include "fuse/cache/read_table_updates.h"
 #include "fuse/ops/operations.h"
 
 namespace epochfs::fuse {
@@ -7,6 +8,7 @@ namespace {
 
 Task<Status> PollFile(Request& request, fuse_ino_t /*inode*/, fuse_file_info* file_info,
                       fuse_pollhandle* poll_handle) {
+  RecallReads(request.mount(), FileHandle{file_info->fh});
   const bool is_ready = request.mount().io_uring_tracker.RecordPoll(
       FileHandle{file_info->fh}, request.thread_id(), file_info->poll_events);
   request.Reply(fuse_reply_poll, is_ready ? POLLIN | POLLOUT | POLLRDNORM | POLLWRNORM : 0);

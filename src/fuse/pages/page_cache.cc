@@ -487,6 +487,11 @@ bool PageCache::MayHaveVisiblePages(InodeId inode) const {
   return file && file->has_read_visible_pages;
 }
 
+bool PageCache::MayHaveOlderPages(InodeId inode, ContentVersion version) const {
+  const FilePointer file = FindFile(inode);
+  return file && file->HasSharedPages() && file->page_version.value_or(version) != version;
+}
+
 Task<Status> PageCache::MergeLateStores(InodeId inode, uint64_t offset, uint64_t length) {
   const FilePointer file = has_watched_pages() ? FindFile(inode) : nullptr;
   Status status;

@@ -7,16 +7,10 @@
 
 #include "base/ids.h"
 #include "base/recency_list.h"
+#include "fuse/cache/content_version.h"
 #include "fuse/pages/kernel_channel.h"
-#include "proto/inode.pb.h"
 
 namespace epochfs::fuse {
-
-using ContentVersion = std::pair<uint64_t, int64_t>;  // With the mtime of uncommitted writes.
-
-inline ContentVersion GetContentVersion(const pb::Attributes& attributes) {
-  return {attributes.content_version(), attributes.mtime_ns()};
-}
 
 // The hidden inodes of recently closed files, whose pages the next mapping or exec need not load.
 //

@@ -1,11 +1,15 @@
 #include "fuse/session/device_reader.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <poll.h>
 #include <pthread.h>
 #include <sched.h>
 #include <unistd.h>
 
 #include <algorithm>
+
+#include "fuse/session/kernel_session.h"
+#include "runtime/system/busy_waiter.h"
 
 namespace epochfs::fuse {
 namespace {
@@ -22,6 +26,10 @@ constexpr Duration kWindowDuration = 4ms;
 constexpr Duration kBusyDuration = 20ms;
 // A thread activates another one after this many requests without an empty queue.
 constexpr int kBacklogReadCount = 32;
+// Reads of this size by several threads make the mount busy, because their copies take longer than
+// waking another thread.
+constexpr size_t kMinLargeReadSize = 32 * kKiB;
+constexpr Duration kLargeReadSpinTimeout = 100us;
 constexpr int kMaxThreadCount = 12;
 constexpr int kCoreCountPerThread = 4;
 constexpr int kPollTimeoutMs = 5;
@@ -39,6 +47,17 @@ uint32_t GetMaxThreadCount() {
 bool WaitUntilReadable(int device, int timeout_ms) {
   pollfd event{.fd = device, .events = POLLIN};
   return poll(&event, 1, timeout_ms) < 0 || (event.revents & POLLIN) != 0;
+}
+
+// The write fails only after the connection's end.
+void WriteReply(int device, TableReply& reply) {
+  if (reply.data.empty()) {
+    std::ignore = write(device, &reply, reply.header.len);
+    return;
+  }
+  IoVectors parts = ToIoVectors(reply.data);
+  parts.insert(parts.begin(), {.iov_base = &reply.header, .iov_len = sizeof(reply.header)});
+  std::ignore = writev(device, parts.data(), static_cast<int>(parts.size()));
 }
 
 void TranslateRoot(fuse_in_header& header, KernelNode root) {
@@ -152,19 +171,23 @@ DeviceReader::ReadResult DeviceReader::ReadRequest(const MutableBytes& buffer, b
   const std::string_view message(buffer.data(), size);
   if (!is_event_loop) thread_read_count_.fetch_add(1, std::memory_order_relaxed);
   bool should_wake_event_loop = false;
-  if (responder_ == nullptr || !TableResponder::IsQuery(header)) {
+  if (responder_ == nullptr || !TableResponder::IsQuery(message)) {
     should_wake_event_loop = QueueRequest(message);
     lock.Release();
   } else {
     RecordQuery(static_cast<pid_t>(header.pid));
     ++held_query_count_;
     lock.Release();
+    const bool is_copying = !is_event_loop && header.opcode == FUSE_READ && HasLargeReads();
+    if (is_copying && ++copying_thread_count_ >= active_thread_count_) ActivateThread();
+    const absl::Cleanup end_copy = [&] { copying_thread_count_ -= is_copying ? 1 : 0; };
     TableReply reply;
     const bool is_hit = responder_->FindReply(message, /*may_block=*/!is_event_loop, reply);
     should_wake_event_loop = !is_hit && QueueRequest(message);
     --held_query_count_;
     if (is_hit) {
-      std::ignore = write(device_, &reply, reply.header.len);  // Fails after the connection's end.
+      WriteReply(device_, reply);
+      if (reply.header.len >= kMinLargeReadSize) RecordLargeRead(static_cast<pid_t>(header.pid));
       return ReadResult::kAnswered;
     }
   }
@@ -190,6 +213,13 @@ void DeviceReader::RecordQuery(pid_t thread_id) {
     busy_end_time_ = now + kBusyDuration;
 }
 
+void DeviceReader::RecordLargeRead(pid_t thread_id) {
+  if (last_large_read_thread_id_.exchange(thread_id) == thread_id) return;
+  const Clock::time_point now = Clock::now();
+  if (now - last_large_read_time_.exchange(now) <= kWindowDuration)
+    large_reads_end_time_ = busy_end_time_ = now + kBusyDuration;
+}
+
 void DeviceReader::WakeEventLoop() {
   runtime_.Post([wake_up = wake_up_] { wake_up->NotifyAll(); });
 }
@@ -213,6 +243,8 @@ void DeviceReader::RunThread() {
 }
 
 void DeviceReader::ReadWhileActive(const MutableBytes& buffer) {
+  thread_local BusyWaiter busy_waiter;
+  const auto has_request = [this] { return WaitUntilReadable(device_, /*timeout_ms=*/0); };
   for (int read_count = 1; !is_stopped_ && error_number_ == 0; ++read_count) {
     if (ReadRequest(buffer, /*is_event_loop=*/false) != ReadResult::kNoRequest) {
       if (read_count % kBacklogReadCount == 0 && Clock::now() < busy_end_time_.load())
@@ -220,8 +252,9 @@ void DeviceReader::ReadWhileActive(const MutableBytes& buffer) {
       continue;
     }
     read_count = 0;
+    if (HasLargeReads() && busy_waiter.WaitUntil(has_request, kLargeReadSpinTimeout)) continue;
     uint32_t thread_count = active_thread_count_;
-    if (thread_count > 1 &&
+    if (thread_count > 1 + copying_thread_count_ &&
         active_thread_count_.compare_exchange_strong(thread_count, thread_count - 1))
       return;
     if (Clock::now() >= busy_end_time_.load()) break;

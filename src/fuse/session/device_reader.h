@@ -50,6 +50,10 @@ class DeviceReader {
   bool QueueRequest(std::string_view message);
   bool HasQueuedRequests();
   void RecordQuery(pid_t thread_id);
+  void RecordLargeRead(pid_t thread_id);
+  bool HasLargeReads() const {
+    return std::chrono::steady_clock::now() < large_reads_end_time_.load();
+  }
   void WakeEventLoop();
   void ActivateThread();
   void RunThread();
@@ -78,6 +82,11 @@ class DeviceReader {
   std::atomic<uint64_t> thread_read_count_ = 0;
   std::atomic<uint32_t> held_query_count_ = 0;  // Read, but neither answered nor queued.
   std::atomic<int> error_number_ = 0;
+
+  std::atomic<pid_t> last_large_read_thread_id_ = 0;
+  std::atomic<std::chrono::steady_clock::time_point> last_large_read_time_;  // Of a new caller.
+  std::atomic<std::chrono::steady_clock::time_point> large_reads_end_time_;
+  std::atomic<uint32_t> copying_thread_count_ = 0;  // One more thread waits for the next request.
 
   absl::Mutex queue_mutex_;
   std::vector<Bytes> queue_;

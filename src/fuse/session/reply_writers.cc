@@ -26,6 +26,7 @@ constexpr Duration kPollTimeout = 50us;
 constexpr uint32_t kWindowChangeCount = 256;
 constexpr Duration kMaxWindowDuration = 12ms;
 constexpr uint32_t kDirectoryChangeWeight = 32;
+constexpr size_t kReadBytesPerCallerChange = 32 * kKiB;
 
 const Counter kReplyCount("epochfs_mount_threaded_replies_total",
                           "Replies that a thread other than the event loop wrote.");
@@ -88,8 +89,8 @@ ReplyWriters::~ReplyWriters() = default;
 
 void ReplyWriters::RecordRequest(pid_t thread_id, TimePoint now) {
   const bool is_late = now - window_start_time_ > kMaxWindowDuration;
-  if (thread_id != 0 && std::exchange(last_thread_id_, thread_id) != thread_id)
-    ++caller_change_count_;
+  has_new_caller_ = thread_id != 0 && std::exchange(last_thread_id_, thread_id) != thread_id;
+  if (has_new_caller_) ++caller_change_count_;
   if (!is_late && caller_change_count_ < kWindowChangeCount) return;
   is_busy_ = !is_late;
   window_start_time_ = now;
@@ -98,6 +99,10 @@ void ReplyWriters::RecordRequest(pid_t thread_id, TimePoint now) {
 
 void ReplyWriters::RecordDirectoryChange() {
   caller_change_count_ -= std::min(caller_change_count_, kDirectoryChangeWeight);
+}
+
+void ReplyWriters::RecordReadSize(size_t size) {
+  if (has_new_caller_) caller_change_count_ += size / kReadBytesPerCallerChange;
 }
 
 void ReplyWriters::QueueReply(int device, const BytesList& message) {

@@ -23,6 +23,8 @@ class ReplyWriters {
   void RecordRequest(pid_t thread_id, TimePoint now);
   // Callers that wait for commits gain nothing, and the servers may need the cores.
   void RecordDirectoryChange();
+  // Call before the reply to a direct read. Its copy counts as several requests.
+  void RecordReadSize(size_t size);
   bool is_busy() const { return is_busy_; }
 
   // Writes `message` itself if every queue is full. `device` must outlive this object.
@@ -38,6 +40,7 @@ class ReplyWriters {
   pid_t last_thread_id_ = 0;
   TimePoint window_start_time_;
   uint32_t caller_change_count_ = 0;  // Since window_start_time_.
+  bool has_new_caller_ = false;       // In the last request.
   bool is_busy_ = false;
 };
 

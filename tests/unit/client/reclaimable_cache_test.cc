@@ -91,6 +91,25 @@ TEST_F(ReclaimableCacheTest, AdmitsALargeFileAtItsFirstReadIfItFits) {
   EXPECT_EQ(CountCachedBlocks(2, 600), 600U);
 }
 
+TEST_F(ReclaimableCacheTest, ExportedRangeGivesItsContentOrNothing) {
+  const auto export_block = [&](uint64_t segment_id) {
+    OfferFile(segment_id, 100);
+    CachedRange range = cache_.ExportPrefix({segment_id, 50 * kBlockSize}, kBlockSize).value();
+    EXPECT_EQ(range.Read().value().view(), GetContent(segment_id, 50 * kBlockSize));
+    return range;
+  };
+  const CachedRange evicted_range = export_block(1);
+  for (uint64_t segment_id = 2; segment_id < 20; ++segment_id) {
+    OfferFile(segment_id, 100);
+    CountCachedBlocks(segment_id, 100);
+  }
+  EXPECT_FALSE(evicted_range.Read());
+  const CachedRange reclaimed_range = export_block(20);
+  ReclaimPages();
+  if (const std::optional<Bytes> data = reclaimed_range.Read())
+    EXPECT_EQ(data->view(), GetContent(20, 50 * kBlockSize));
+}
+
 TEST_F(ReclaimableCacheTest, ScanReusesItsMemory) {
   for (uint64_t segment_id = 1; segment_id <= 50; ++segment_id) OfferFile(segment_id, 30);
   EXPECT_LE(cache_.size_bytes(), 3 * ReclaimableBuffer::kCapacity);
