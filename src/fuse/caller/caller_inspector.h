@@ -7,6 +7,7 @@
 #include <filesystem>
 #include <optional>
 #include <span>
+#include <string>
 #include <vector>
 
 #include "client/client_types.h"
@@ -62,7 +63,7 @@ class CallerInspector {
   virtual std::optional<uint64_t> ReadFilePosition(pid_t thread_id, int descriptor,
                                                    InodeId inode) = 0;
   // `descriptor` may be AT_FDCWD. Returns an empty path on failure.
-  virtual std::filesystem::path ReadDescriptorPath(pid_t thread_id, int descriptor) = 0;
+  virtual std::string ReadDescriptorPath(pid_t thread_id, int descriptor) = 0;
 
   // These two can block on a page fault, so they must not run on the event loop.
   // Returns how many leading bytes of `buffers` it has copied to `target`.

@@ -57,7 +57,7 @@ std::string ReadPath(CallerInspector& inspector, pid_t thread_id, uint64_t addre
   std::array<char, kMaxPathSize> buffer{};
   const iovec source{.iov_base = std::bit_cast<void*>(address), .iov_len = buffer.size()};
   inspector.ReadMemory(thread_id, {&source, 1}, {buffer.data(), buffer.size()});
-  return std::ranges::count(buffer, '\0') > 0 ? buffer.data() : "";
+  return std::string_view(buffer).contains('\0') ? buffer.data() : "";
 }
 
 // Returns nullopt after a timeout.
@@ -152,7 +152,9 @@ bool IsStatByPath(const SystemCall& call) {
 std::string ReadAbsolutePath(CallerInspector& inspector, pid_t thread_id, const SystemCall& call) {
   std::string path = ReadPath(inspector, thread_id, call.arguments[1]);
   if (path.starts_with('/')) return path;
-  return inspector.ReadDescriptorPath(thread_id, static_cast<int>(call.arguments[0])) / path;
+  std::string start = inspector.ReadDescriptorPath(thread_id, static_cast<int>(call.arguments[0]));
+  if (!start.empty() && !start.ends_with('/')) start += '/';
+  return std::move(start) + path;
 }
 
 Task<bool> IsStatOfDescendant(Request& request, InodeId directory, const SystemCall& call) {

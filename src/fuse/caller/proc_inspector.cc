@@ -1,19 +1,20 @@
-#include <absl/strings/str_split.h>
 #include <fcntl.h>
 #include <linux/capability.h>
 #include <sched.h>
 #include <sys/syscall.h>
+#include <unistd.h>
 
 #include <algorithm>
+#include <charconv>
+#include <climits>
 #include <csignal>
-#include <mutex>
 #include <sstream>
 
 #include "base/file_descriptor.h"
-#include "base/generational_map.h"
 #include "base/text_file.h"
 #include "fuse/caller/caller_inspector.h"
 #include "fuse/caller/io_uring_queues.h"
+#include "fuse/caller/proc_file_cache.h"
 #include "fuse/caller/process_mappings.h"
 
 namespace epochfs::fuse {
@@ -54,7 +55,24 @@ std::optional<uint64_t> Translate32BitWriteCall(uint64_t number) {
   return std::nullopt;
 }
 
-uint64_t ParseField(const std::string& field) { return std::stoull(field, nullptr, 0); }
+using SystemCallFields = std::array<uint64_t, kFieldCount>;
+
+// The first field is decimal, and the others are hexadecimal. Returns nullopt if any is missing.
+std::optional<SystemCallFields> ParseFields(std::string_view text) {
+  constexpr std::string_view kSeparator = " 0x";
+  SystemCallFields fields{};
+  for (size_t index = 0; index < fields.size(); ++index) {
+    if (index > 0) {
+      if (!text.starts_with(kSeparator)) return std::nullopt;
+      text.remove_prefix(kSeparator.size());
+    }
+    const auto [end, error] =
+        std::from_chars(text.begin(), text.end(), fields[index], index == 0 ? 10 : 16);
+    if (error != std::errc()) return std::nullopt;
+    text = {end, text.end()};
+  }
+  return fields;
+}
 
 // Returns an empty string on failure.
 std::string ReadThreadFile(pid_t thread_id, std::string_view name) {
@@ -62,14 +80,14 @@ std::string ReadThreadFile(pid_t thread_id, std::string_view name) {
 }
 
 // Returns the rest of the line after `label`, or an empty string if `text` has no such label.
-std::string FindValue(const std::string& text, std::string_view label) {
+std::string FindValue(std::string_view text, std::string_view label) {
   const size_t offset = text.find(label);
   if (offset == std::string::npos) return "";
   const size_t start = offset + label.size();
-  return text.substr(start, text.find('\n', start) - start);
+  return std::string(text.substr(start, text.find('\n', start) - start));
 }
 
-uint64_t ParseNumber(const std::string& text, std::string_view label, int base = 10) {
+uint64_t ParseNumber(std::string_view text, std::string_view label, int base = 10) {
   return std::strtoull(FindValue(text, label).c_str(), nullptr, base);
 }
 
@@ -137,7 +155,8 @@ class ProcInspector final : public CallerInspector {
   }
 
   std::optional<SystemCall> ReadSystemCall(pid_t thread_id, InodeId inode) override {
-    const std::string text = ReadSystemCallText(thread_id);
+    ProcFileCache::Buffer buffer;
+    const std::string_view text = system_call_files_.ReadPrefix({thread_id}, buffer);
     if (text.starts_with("running")) return std::nullopt;
     return ParseSystemCall(text, thread_id, inode);
   }
@@ -147,7 +166,7 @@ class ProcInspector final : public CallerInspector {
     std::vector<int> descriptors;
     for (const auto& link : ListProcEntries(fmt::format("/proc/{}/fd", thread_id))) {
       const int descriptor = std::stoi(link.filename());
-      if (ReadDescriptorPath(thread_id, descriptor).is_absolute())
+      if (ReadDescriptorPath(thread_id, descriptor).starts_with('/'))
         descriptors.push_back(descriptor);
     }
     return descriptors;
@@ -155,15 +174,19 @@ class ProcInspector final : public CallerInspector {
 
   std::optional<uint64_t> ReadFilePosition(pid_t thread_id, int descriptor,
                                            InodeId inode) override {
-    const std::string info = ReadThreadFile(thread_id, fmt::format("fdinfo/{}", descriptor));
+    ProcFileCache::Buffer buffer;
+    const std::string_view info = descriptor_files_.ReadPrefix({thread_id, descriptor}, buffer);
     if (!info.contains(fmt::format("\nino:\t{}\n", ToInteger(inode)))) return std::nullopt;
     return ParseNumber(info, "pos:");
   }
 
-  std::filesystem::path ReadDescriptorPath(pid_t thread_id, int descriptor) override {
-    const std::string link = descriptor == AT_FDCWD ? "cwd" : fmt::format("fd/{}", descriptor);
-    std::error_code error;
-    return std::filesystem::read_symlink(fmt::format("/proc/{}/{}", thread_id, link), error);
+  std::string ReadDescriptorPath(pid_t thread_id, int descriptor) override {
+    const std::string link = descriptor == AT_FDCWD
+                                 ? fmt::format("/proc/{}/cwd", thread_id)
+                                 : fmt::format("/proc/{}/fd/{}", thread_id, descriptor);
+    std::array<char, PATH_MAX> buffer;  // The kernel refuses to report a longer path.
+    const ssize_t size = readlink(link.c_str(), buffer.data(), buffer.size());
+    return size < 0 ? "" : std::string(buffer.data(), size);
   }
 
   size_t ReadMemory(pid_t thread_id, std::span<const iovec> buffers, iovec target) override {
@@ -184,28 +207,10 @@ class ProcInspector final : public CallerInspector {
   }
 
  private:
-  // Keeps the files of the recent threads open, because opening costs more than reading.
-  std::string ReadSystemCallText(pid_t thread_id) {
-    std::array<char, 256> buffer;
-    std::unique_lock lock(mutex_);
-    std::shared_ptr<FileDescriptor> file = system_call_files_.Find(thread_id).value_or(nullptr);
-    lock.unlock();
-    const auto read_file = [&] { return pread(file->get(), buffer.data(), buffer.size(), 0); };
-    ssize_t size = file ? read_file() : -1;
-    if (size < 0) {  // A file stays bound to its thread when another one reuses the id.
-      file = std::make_shared<FileDescriptor>(
-          open(fmt::format("/proc/{}/syscall", thread_id).c_str(), O_RDONLY | O_CLOEXEC));
-      size = read_file();
-      lock.lock();
-      system_call_files_.Store(thread_id, file);
-    }
-    return size < 0 ? "" : std::string(buffer.data(), size);
-  }
+  SystemCall ParseSystemCall(std::string_view text, pid_t thread_id, InodeId inode);
 
-  SystemCall ParseSystemCall(const std::string& text, pid_t thread_id, InodeId inode);
-
-  std::mutex mutex_;
-  GenerationalMap<pid_t, std::shared_ptr<FileDescriptor>, 200> system_call_files_;
+  ProcFileCache system_call_files_{"/proc/{0}/syscall"};
+  ProcFileCache descriptor_files_{"/proc/{0}/fdinfo/{1}"};
 };
 
 bool ProcInspector::HasFatalSignalPending(pid_t thread_id) {
@@ -229,25 +234,25 @@ bool ProcInspector::HasFatalSignalPending(pid_t thread_id) {
       [&](int signal_number) { return (unhandled_signals >> (signal_number - 1) & 1) != 0; });
 }
 
-SystemCall ProcInspector::ParseSystemCall(const std::string& text, pid_t thread_id, InodeId inode) {
+SystemCall ProcInspector::ParseSystemCall(std::string_view text, pid_t thread_id, InodeId inode) {
   using enum SystemCall::Type;
-  const std::vector<std::string> fields = absl::StrSplit(text, ' ');
-  if (fields.size() != kFieldCount) return {.is_page_fault = fields.front() == "-1"};
+  const std::optional<SystemCallFields> parsed_fields = ParseFields(text);
+  if (!parsed_fields) return {.is_page_fault = text.starts_with("-1 ")};
+  const SystemCallFields& fields = *parsed_fields;
   // A 32-bit thread, which has other call numbers, has a 32-bit stack pointer.
-  const bool may_be_32_bit = ParseField(fields[kStackPointerFieldIndex]) <= UINT32_MAX;
+  const bool may_be_32_bit = fields[kStackPointerFieldIndex] <= UINT32_MAX;
   const std::optional<uint64_t> translated_number =
-      may_be_32_bit ? Translate32BitWriteCall(ParseField(fields.front())) : std::nullopt;
-  const uint64_t number = translated_number.value_or(ParseField(fields.front()));
+      may_be_32_bit ? Translate32BitWriteCall(fields.front()) : std::nullopt;
+  const uint64_t number = translated_number.value_or(fields.front());
   const bool is_32_bit = translated_number.has_value();
   // A worker of io_uring has no instruction pointer, and the arguments of an unrelated call.
-  if (number == SYS_io_uring_enter || ParseField(fields.back()) == 0) return {.type = kIoUring};
+  if (number == SYS_io_uring_enter || fields.back() == 0) return {.type = kIoUring};
   decltype(SystemCall::arguments) arguments{};
-  std::ranges::transform(std::span(fields).subspan(1, arguments.size()), arguments.begin(),
-                         ParseField);
+  std::ranges::copy(std::span(fields).subspan(1, arguments.size()), arguments.begin());
   if (number == SYS_io_submit)
     return {.type = kAio, .arguments = arguments, .is_32_bit = is_32_bit};
-  const auto refers_to_inode = [&](const std::string& argument) {
-    return ReadFilePosition(thread_id, static_cast<int>(ParseField(argument)), inode).has_value();
+  const auto refers_to_inode = [&](uint64_t argument) {
+    return ReadFilePosition(thread_id, static_cast<int>(argument), inode).has_value();
   };
   // The other arguments of a 64-bit call with the same number can be leftovers of earlier calls.
   const size_t descriptor_count = is_32_bit ? 1 : kDescriptorArgumentCount;
@@ -258,7 +263,7 @@ SystemCall ProcInspector::ParseSystemCall(const std::string& text, pid_t thread_
   if (!is_synchronous && may_be_32_bit) return call;
   if (is_synchronous) call.type = kSynchronous;
   if (is_synchronous && number == SYS_pwritev2)
-    call.write_flags = static_cast<int>(ParseField(fields[kFlagsFieldIndex]));
+    call.write_flags = static_cast<int>(fields[kFlagsFieldIndex]);
   call.number = number;
   call.arguments = arguments;
   call.is_32_bit = is_32_bit;

@@ -53,9 +53,7 @@ class FakeCallerInspector final : public CallerInspector {
     const auto& positions = threads_[thread_id].file_positions;
     return positions.contains(descriptor) ? std::optional(positions.at(descriptor)) : std::nullopt;
   }
-  std::filesystem::path ReadDescriptorPath(pid_t /*thread_id*/, int /*descriptor*/) override {
-    return {};
-  }
+  std::string ReadDescriptorPath(pid_t /*thread_id*/, int /*descriptor*/) override { return {}; }
   size_t ReadMemory(pid_t thread_id, std::span<const iovec> buffers, iovec target) override {
     const auto unreadable = std::bit_cast<uintptr_t>(threads_[thread_id].unreadable_address);
     size_t size = 0;
