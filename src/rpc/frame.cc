@@ -19,6 +19,8 @@ constexpr size_t kCrcSize = sizeof(FrameHeader::body_crc);
 constexpr size_t kReadBufferSize = 64 * kKiB;
 // A longer remainder of a body is read directly into the frame's own buffer.
 constexpr size_t kMinDirectReadSize = 16 * kKiB;
+// An idle connection keeps the memory for this many decoded frames.
+constexpr size_t kMaxRetainedFrameCount = 2;
 // One connection yields to the others after this many bytes.
 constexpr size_t kMaxReadSizePerWakeup = 1 * kMiB;
 
@@ -71,7 +73,7 @@ void FrameWriter::AddFrame(FrameHeader header, std::string_view message, const B
   }
   header.header_crc = ComputeHeaderCrc(header);
 
-  copied_bytes_.reserve(copied_bytes_.size() + sizeof(header) + message.size());
+  copied_bytes_.reserve(copied_bytes_.size() + sizeof(header) + message.size() + kSignatureSize);
   copied_bytes_.append(GetHeaderBytes(header)).append(message);
   for (const Bytes& bytes : payload) {
     if (bytes.size() <= kMaxCopiedBufferSize) {
@@ -122,7 +124,7 @@ void FrameWriter::SealCopiedBytes() {
 Task<Status> FrameWriter::Flush(Connection& connection) {
   SealCopiedBytes();
   kSentBytes.Increment(std::exchange(size_, 0));
-  const std::vector<Bytes> buffers = std::exchange(buffers_, {});
+  const auto buffers = std::exchange(buffers_, {});
   co_return co_await connection.Write(buffers);
 }
 
@@ -247,7 +249,8 @@ Task<Result<Frame>> FrameReader::ReadFrame() {
   }
   Frame frame = std::move(frames_[next_frame_index_++]);
   if (next_frame_index_ == frames_.size()) {
-    frames_ = std::vector<Frame>();
+    frames_.clear();
+    if (frames_.capacity() > kMaxRetainedFrameCount) frames_.shrink_to_fit();
     next_frame_index_ = 0;
   }
   co_return frame;

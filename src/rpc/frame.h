@@ -89,8 +89,8 @@ class FrameWriter {
   void SealCopiedBytes();
 
   std::optional<FrameCipher> cipher_;
-  std::vector<Bytes> buffers_;
-  std::string copied_bytes_;  // Follows buffers_.
+  absl::InlinedVector<Bytes, 3> buffers_;  // Enough for one frame with a large payload.
+  std::string copied_bytes_;               // Follows buffers_.
   size_t size_ = 0;
 };
 
