@@ -1,6 +1,7 @@
 #include "fuse/mount.h"
 
 #include <absl/cleanup/cleanup.h>
+#include <absl/synchronization/mutex.h>
 #include <sys/sysmacros.h>
 #include <unistd.h>
 
@@ -57,6 +58,8 @@ Status CheckMountPrivileges(const std::vector<std::string>& fuse_options) {
 
 Task<Status> ServeMount(SystemRuntime& runtime, Client& client, MountOptions options,
                         Task<> stop_request) {
+  // Debian's Abseil is a debug build, in which each lock also takes one process-wide spinlock.
+  absl::SetMutexDeadlockDetectionMode(absl::OnDeadlockCycle::kIgnore);
   fuse_lowlevel_ops operations{};
   fuse::BindNameOperations(operations);
   fuse::BindAttributeOperations(operations);
