@@ -72,8 +72,8 @@ void InodeSummary::CompareWith(const pb::InodeDump& dump) {
 
 class Checker {
  public:
-  Checker(InodeSource& source, const RpcClient& rpc, const ClusterMap& map, FsckReport& report)
-      : source_(source), report_(report), replicas_(rpc, map, report) {}
+  Checker(InodeSource& source, const RpcClient& rpc, MapFollower& map_follower, FsckReport& report)
+      : source_(source), report_(report), replicas_(rpc, map_follower, report) {}
 
   Task<Status> CheckAllShards();
 
@@ -145,9 +145,9 @@ Task<Status> Checker::VerifyReplicas(InodeSummary& summary) {
 
 }  // namespace
 
-Task<Status> CheckFileSystem(InodeSource& source, const RpcClient& rpc, const ClusterMap& map,
+Task<Status> CheckFileSystem(InodeSource& source, const RpcClient& rpc, MapFollower& map_follower,
                              FsckReport& report) {
-  Checker checker(source, rpc, map, report);
+  Checker checker(source, rpc, map_follower, report);
   co_return co_await checker.CheckAllShards();
 }
 

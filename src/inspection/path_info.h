@@ -4,13 +4,15 @@
 #include <vector>
 
 #include "client/client.h"
+#include "map/replica_group.h"
 
 namespace epochfs {
 
 struct PathInfo {
   struct LocatedExtent {
     pb::Extent extent;
-    std::vector<std::string> node_names;
+    std::vector<std::string> node_names;  // For a coded segment, by fragment index.
+    StripeCode code;                      // Has no fragments unless the segment is coded.
   };
 
   pb::Attributes attributes;
@@ -19,6 +21,6 @@ struct PathInfo {
 
 // Returns the attributes at `path`, as root and without following a final symbolic link, and the
 // storage nodes that hold each extent.
-Task<Result<PathInfo>> GetPathInfo(Client& client, std::string_view path);
+Task<Result<PathInfo>> GetPathInfo(Client& client, const RpcClient& rpc, std::string_view path);
 
 }  // namespace epochfs

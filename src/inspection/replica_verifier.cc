@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "stream/coding/reed_solomon.h"
 #include "stream/storage_methods.h"
 
 namespace epochfs {
@@ -11,35 +12,131 @@ namespace {
 
 constexpr Duration kVerifyTimeout = 2min;
 
+constexpr uint64_t kParitySampleSize = 16 * kKiB;
+
 // Fails with kNotFound only if the node is a trusted member by its own map, and otherwise with
 // kUntrusted. The caller's map cannot tell: it may be older or newer than the node's answer.
-Task<Status> ReadLastByte(const RpcClient& rpc, Address address, const pb::Extent& extent) {
+Task<Result<Bytes>> ReadSegmentRange(const RpcClient& rpc, Address address,
+                                     const pb::Extent& extent, uint64_t segment_offset,
+                                     uint64_t length) {
   pb::ReadSegmentRequest request;
   request.set_segment_id(extent.segment_id());
   request.set_group_id(extent.group_id());
-  request.set_segment_offset(extent.segment_offset() + extent.length() - 1);
-  request.set_length(1);
-  CO_RETURN_IF_ERROR(
-      co_await rpc.Call(kReadSegment, address, request, {.timeout = kVerifyTimeout}));
-  co_return {};
+  request.set_segment_offset(segment_offset);
+  request.set_length(length);
+  Bytes payload;
+  CO_RETURN_IF_ERROR(co_await rpc.Call(kReadSegment, address, request,
+                                       {.timeout = kVerifyTimeout, .response_payload = &payload}));
+  co_return payload;
+}
+
+std::vector<std::string> DescribeMissingGroup(const pb::Extent& extent, uint32_t group_id) {
+  return {fmt::format("segment={} is in group={}, which is not in the map", extent.segment_id(),
+                      group_id)};
 }
 
 }  // namespace
 
 Task<std::vector<std::string>> ReplicaVerifier::FindDamage(const pb::Extent& extent) {
   const Semaphore::Permit permit = co_await segment_permits_.Acquire();
-  const ReplicaGroup* const group = map_.FindGroup(GroupId{extent.group_id()});
-  if (group == nullptr) {
-    co_return std::vector{fmt::format("segment={} is in group={}, which is not in the map",
-                                      extent.segment_id(), extent.group_id())};
+  const SegmentId segment_id{extent.segment_id()};
+  pb::StripeLocation stripe;
+  std::optional<std::vector<std::string>> damage;
+  // The segment may be coded during its verification, so damage counts only at an unchanged
+  // location.
+  while (!damage || !damage->empty()) {
+    if (!map_.coded_groups().empty()) {
+      const auto location =
+          co_await locator_.LocateSegment(segment_id, stripe.stripe_id(), kVerifyTimeout);
+      if (!location) {
+        co_return std::vector{
+            fmt::format("cannot locate segment={}: {}", segment_id, location.error().message)};
+      }
+      if (location->stripe.stripe_id() != stripe.stripe_id()) damage.reset();
+      stripe = location->stripe;
+    }
+    if (damage) break;
+    damage = co_await (stripe.stripe_id() != 0 ? FindStripeDamage(extent, stripe)
+                                               : FindReplicaDamage(extent));
   }
-  const GroupMembers former_node_ids = group->former_node_ids;
+  co_return *std::move(damage);
+}
+
+Task<std::vector<std::string>> ReplicaVerifier::FindReplicaDamage(const pb::Extent& extent) {
+  if (map_.FindGroup(GroupId{extent.group_id()}) == nullptr)
+    co_return DescribeMissingGroup(extent, extent.group_id());
+  const ReplicaGroup group = *map_.FindGroup(GroupId{extent.group_id()});
   Findings findings;
-  std::vector<std::string>& damage = findings.damage;
+  const std::vector<ReplicaState> states = co_await VerifyMembers(group, extent, findings);
+  if (std::cmp_less(std::ranges::count(states, ReplicaState::kPending), kReplicaCount))
+    co_return findings.damage;
+  for (const NodeId node_id : group.former_node_ids) {
+    if (co_await VerifyReplica(node_id, extent, findings) == ReplicaState::kIntact)
+      co_return findings.damage;
+  }
+  findings.damage.push_back(fmt::format("segment={} has no intact replica", extent.segment_id()));
+  co_return findings.damage;
+}
+
+Task<std::vector<std::string>> ReplicaVerifier::FindStripeDamage(const pb::Extent& extent,
+                                                                 const pb::StripeLocation& stripe) {
+  const ReplicaGroup* current = map_.FindGroup(GroupId{stripe.group_id()});
+  if (current == nullptr || !current->is_coded())
+    co_return DescribeMissingGroup(extent, stripe.group_id());
+  const ReplicaGroup group = *current;
+  pb::Extent fragment;
+  fragment.set_segment_id(stripe.stripe_id());
+  fragment.set_length(GetFragmentSize(group.code, stripe.source_length()));
+  Findings findings{.is_coded = true};
+  const std::vector<ReplicaState> states = co_await VerifyMembers(group, fragment, findings);
+  GroupMembers holder_ids = group.node_ids;
+  size_t missing_count = 0;
+  for (size_t index = 0; index < group.member_count(); ++index) {
+    if (states[index] == ReplicaState::kIntact) continue;
+    holder_ids[index] = group.former_node_ids[index];
+    fragment.set_group_id(ToInteger(group.GetStorageId(index)));
+    if (co_await VerifyReplica(holder_ids[index], fragment, findings) == ReplicaState::kIntact)
+      continue;
+    holder_ids[index] = NodeId{};
+    if (states[index] != ReplicaState::kUnavailable) ++missing_count;
+  }
+  const auto add_damage = [&](std::string_view finding) {
+    findings.damage.push_back(fmt::format("stripe={} of segment={} {}", stripe.stripe_id(),
+                                          extent.segment_id(), finding));
+  };
+  if (missing_count > group.code.parity_count) add_damage("has too few intact fragments");
+  if (extent.segment_offset() + extent.length() > stripe.source_length())
+    add_damage(fmt::format("has only {} bytes", stripe.source_length()));
+  if (!co_await IsParityValid(group, holder_ids, fragment)) add_damage("has invalid parity");
+  co_return findings.damage;
+}
+
+Task<bool> ReplicaVerifier::IsParityValid(const ReplicaGroup& group, GroupMembers holder_ids,
+                                          pb::Extent fragment) {
+  const uint64_t length = std::min(fragment.length(), kParitySampleSize);
+  const uint64_t offset = rpc_.runtime().GetRandom(fragment.length() - length + 1);
+  std::vector<FragmentRange> ranges;
+  TaskScope reads;
+  for (size_t index = 0; index < holder_ids.size(); ++index) {
+    const pb::NodeInfo* node = map_.FindNode(holder_ids[index]);
+    if (node == nullptr) continue;
+    fragment.set_group_id(ToInteger(group.GetStorageId(index)));
+    reads.Spawn([&, index, fragment, address = node->address()]() -> Task<> {
+      const Result<Bytes> data = co_await ReadSegmentRange(rpc_, address, fragment, offset, length);
+      if (data && data->size() == length) ranges.push_back({index, *data});
+    });
+  }
+  co_await reads.Join();
+  co_return AreFragmentsConsistent(group.code, ranges);
+}
+
+Task<std::vector<ReplicaVerifier::ReplicaState>> ReplicaVerifier::VerifyMembers(
+    const ReplicaGroup& group, pb::Extent extent, Findings& findings) {
   std::vector<Task<ReplicaState>> calls;
-  calls.reserve(kReplicaCount);
-  for (const NodeId node_id : group->node_ids)
-    calls.push_back(VerifyReplica(node_id, extent, findings));
+  for (size_t index = 0; index < group.member_count(); ++index) {
+    extent.set_group_id(ToInteger(group.GetStorageId(index)));
+    calls.push_back(VerifyReplica(group.node_ids[index], extent, findings));
+  }
   const std::vector<ReplicaState> states = co_await WaitForAll(std::move(calls));
   if (findings.node_names_by_checksum.size() > 1) {
     std::vector<std::string> versions;
@@ -47,23 +144,15 @@ Task<std::vector<std::string>> ReplicaVerifier::FindDamage(const pb::Extent& ext
     for (const auto& [checksum, names] : findings.node_names_by_checksum) {
       versions.push_back(fmt::format("checksum={:08x} on {}", checksum, fmt::join(names, " and ")));
     }
-    damage.push_back(fmt::format("segment={} has replicas with different content: {}",
-                                 extent.segment_id(), fmt::join(versions, ", ")));
+    findings.damage.push_back(fmt::format("segment={} has replicas with different content: {}",
+                                          extent.segment_id(), fmt::join(versions, ", ")));
   }
-  const size_t pending_count = std::ranges::count(states, ReplicaState::kPending);
-  report_.pending_replica_count += pending_count;
-  if (pending_count < kReplicaCount) co_return damage;
-
-  for (const NodeId node_id : former_node_ids) {
-    if (co_await VerifyReplica(node_id, extent, findings) == ReplicaState::kIntact)
-      co_return damage;
-  }
-  damage.push_back(fmt::format("segment={} has no intact replica", extent.segment_id()));
-  co_return damage;
+  report_.pending_replica_count += std::ranges::count(states, ReplicaState::kPending);
+  co_return states;
 }
 
 Task<ReplicaVerifier::ReplicaState> ReplicaVerifier::VerifyReplica(NodeId node_id,
-                                                                   const pb::Extent& extent,
+                                                                   pb::Extent extent,
                                                                    Findings& findings) {
   if (unavailable_nodes_.contains(node_id) || map_.FindNode(node_id) == nullptr) {
     co_return ReplicaState::kUnavailable;
@@ -105,10 +194,13 @@ Task<Result<ReplicaVerifier::ReplicaState>> ReplicaVerifier::QueryReplica(const 
     }
     if (replica.length() >= required_length) {
       report_.verified_replica_bytes += replica.length();
-      findings.node_names_by_checksum[replica.content_checksum()].push_back(node.name());
+      const uint32_t checksum =
+          findings.is_coded ? replica.header_checksum() : replica.content_checksum();
+      findings.node_names_by_checksum[checksum].push_back(node.name());
       co_return ReplicaState::kIntact;
     }
-    const Status status = co_await ReadLastByte(rpc_, node.address(), extent);
+    const auto status =
+        co_await ReadSegmentRange(rpc_, node.address(), extent, required_length - 1, 1);
     if (HasErrorCode(status, ErrorCode::kUntrusted)) co_return ReplicaState::kPending;
     if (HasErrorCode(status, ErrorCode::kNotFound)) {
       findings.damage.push_back(fmt::format("segment={} has only {} of {} bytes on node={}",

@@ -44,6 +44,7 @@ Task<Status> ActiveShard::Start() {
   background_tasks_.Spawn(purger_.Run());
   background_tasks_.Spawn(cut_purger_.Run());
   background_tasks_.Spawn(exclusion_checker_.Run());
+  background_tasks_.Spawn(coder_.Run());
   background_tasks_.Spawn(pool_usage_.Run());
   background_tasks_.Spawn(CountExistingInodes(shard_));
   co_return Status{};

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "feed/server/feed_service.h"
+#include "metadata/coding/segment_coder.h"
 #include "metadata/files/extent_purger.h"
 #include "metadata/files/file_service.h"
 #include "metadata/files/mount_refresh_service.h"
@@ -54,6 +55,7 @@ class ActiveShard : public ShardServices {
   LockTable locks_{shard_};
   FileCompactor compactor_{shard_, inodes_, capabilities_, streams_, deletions_};
   ExtentPurger purger_{shard_, inodes_, deletions_, compactor_};
+  SegmentCoder coder_{shard_, inodes_, deletions_};
   PoolUsageCache pool_usage_{shard_};
   FileOperations files_{shard_.keyring, capabilities_, streams_, orphans_,
                         deletions_,     compactor_,    purger_,  pool_usage_};

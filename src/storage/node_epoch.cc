@@ -15,7 +15,8 @@ bool NodeEpoch::IsCurrentInstance() const {
 
 bool NodeEpoch::IsTrustedMember(GroupId group_id) const {
   const ReplicaGroup* group = map().FindGroup(group_id);
-  return IsCurrentInstance() && group != nullptr && group->HasTrustedMember(node_id_);
+  return IsCurrentInstance() && group != nullptr && group->HasTrustedMember(node_id_) &&
+         group->HasMemberAt(node_id_, group_id);
 }
 
 Status NodeEpoch::CheckRecipient(NodeId node_id, GroupId group_id, uint64_t group_version) const {

@@ -9,6 +9,7 @@
 #include "map/stored_feature_level.h"
 #include "runtime/backoff.h"
 #include "storage/bad_sectors.h"
+#include "storage/coding/stripe_encoder.h"
 #include "storage/disk_identity.h"
 #include "storage/repair/group_tracker.h"
 #include "storage/repair/scrubber.h"
@@ -52,6 +53,7 @@ class NodeInstance {
     relay_.RegisterMethods(server_);
     backup_mirror_.RegisterMethods(server_);
     service_.RegisterMethods(server_);
+    server_.Register(kEncodeSegment, std::bind_front(&StripeEncoder::EncodeSegment, &encoder_));
     server_.LimitPayloadMemory(buffer_bytes_, kMaxSmallTransferSize);
     // A probe must not take this process for the node's previous instance, which the map trusts.
     server_.set_name(server_options_.name + " before its start");
@@ -442,7 +444,11 @@ class NodeInstance {
   GroupCatchUp catch_up_{runtime_, node_epoch_, copier_, collector_, repair_throttle_};
   MemberComparer comparer_{
       runtime_, node_epoch_, copier_, catch_up_, collector_, heartbeats_, options_.scrub_interval};
-  GroupTracker group_tracker_{follower_, node_epoch_, store_, catch_up_, comparer_, heartbeats_};
+  StrayFragmentFinder stray_finder_{node_epoch_, store_, copier_, collector_};
+  GroupTracker group_tracker_{follower_, node_epoch_,   store_,     catch_up_,
+                              comparer_, stray_finder_, heartbeats_};
+  StripeEncoder encoder_{connections_,      map_client_,      node_epoch_,  store_,
+                         content_comparer_, repair_throttle_, buffer_bytes_};
 
   AppendHandler append_handler_{runtime_,    server_options_.keyring, node_epoch_, store_,
                                 heartbeats_, repair_throttle_};

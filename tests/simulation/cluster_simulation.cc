@@ -9,10 +9,12 @@ constexpr int kRoundCount = 4;
 constexpr int kMaxDirectedRoundCount = 100;
 constexpr int kStepsPerTask = 12;
 
-SimulatedClusterOptions MakeClusterOptions(uint64_t seed, const DirectorySplitOptions& split) {
+SimulatedClusterOptions MakeClusterOptions(uint64_t seed, const DirectorySplitOptions& split,
+                                           size_t storage_node_count) {
   const auto shard_count = static_cast<uint32_t>(1 + (seed % 3));
   SimulatedClusterOptions options{.shard_count = shard_count,
                                   .metadata_server_count = shard_count + 1,
+                                  .storage_node_count = storage_node_count,
                                   .metadata = {.split = split}};
   if (seed % 2 == 0) options.metadata.max_checkpoint_interval_bytes = 64 * kKiB;
   if (seed % 4 == 0) options.metadata.memory_budget_bytes = 1 * kMiB;
@@ -29,9 +31,11 @@ ClientOptions MakeClientOptions(uint64_t seed) {
 
 }  // namespace
 
-ClusterSimulation::ClusterSimulation(uint64_t seed, const DirectorySplitOptions& split)
+ClusterSimulation::ClusterSimulation(uint64_t seed, const DirectorySplitOptions& split,
+                                     size_t storage_node_count)
     : client_options_(MakeClientOptions(seed)),
-      fixture_(MakeClusterOptions(seed, split), client_options_, seed, kClientCount) {
+      fixture_(MakeClusterOptions(seed, split, storage_node_count), client_options_, seed,
+               kClientCount) {
   AddContentWorkloads({simulator_, feed_}, workloads_);
   AddNamespaceWorkloads({simulator_, feed_}, workloads_);
   simulator_.AddAuditObserver(std::bind_front(&ClusterSimulation::CheckAuditEvent, this));
@@ -39,6 +43,16 @@ ClusterSimulation::ClusterSimulation(uint64_t seed, const DirectorySplitOptions&
     // LockWorkload checks the cause of each fence.
     if (name == "client.evicted" || name == "client.mutation_fenced") ++eviction_counts_[&process];
   });
+}
+
+void ClusterSimulation::EnableCoding() {
+  should_code_ = true;
+  AddCodedFileWorkloads({simulator_, feed_}, workloads_);
+  pb::SetPoolCodingRequest request;
+  request.set_is_enabled(true);
+  request.set_delay_seconds(0);
+  request.set_min_size_bytes(4 * kKiB);
+  EXPECT_OK(simulator_.Run(cluster_.client().Call(kSetPoolCoding, request)));
 }
 
 Simulator::TracePointCounts ClusterSimulation::RunScenario() {
@@ -70,6 +84,7 @@ void ClusterSimulation::CreateFiles() {
   for (const auto& workload : workloads_) {
     EXPECT_OK(simulator_.Run(workload->CreateFiles(fixture_.DrawClient())));
   }
+  if (should_code_) simulator_.RunFor(5s);  // The first round starts with stripes.
 }
 
 Simulator::TracePointCounts ClusterSimulation::VerifyFinalState() {
@@ -104,6 +119,7 @@ Task<> ClusterSimulation::RunRound(Client& crashing_client) {
   SpawnSteps(tasks);
   tasks.Spawn(RunStepsUntilCrash(crashing_client));
   if (should_add_shards_) tasks.Spawn(faults_.AddShardsDuringFault());
+  if (should_code_ && random_.DrawInteger(2) == 0) tasks.Spawn(faults_.InterruptCoding());
   if (should_change_membership_) {
     tasks.Spawn(faults_.InjectFailuresDuringMove());
   } else if (random_.DrawInteger(4) == 0) {

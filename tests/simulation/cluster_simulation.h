@@ -12,7 +12,9 @@ namespace epochfs {
 // The seed also selects the shard count, the cache sizes and the checkpoint interval.
 class ClusterSimulation {
  public:
-  explicit ClusterSimulation(uint64_t seed, const DirectorySplitOptions& split = {});
+  explicit ClusterSimulation(
+      uint64_t seed, const DirectorySplitOptions& split = {},
+      size_t storage_node_count = SimulatedClusterOptions().storage_node_count);
 
   // Returns how often each trace point was reached.
   Simulator::TracePointCounts RunScenario();
@@ -24,6 +26,8 @@ class ClusterSimulation {
   void EnableShardAdditions() { should_add_shards_ = true; }
   // Makes each round change the storage nodes, instead of a storage loss.
   void EnableMembershipChanges() { should_change_membership_ = true; }
+  // Adds files whose segments are coded at once.
+  void EnableCoding();
 
  private:
   void CheckAuditEvent(const SimulatedProcess& process, const AuditEvent& event);
@@ -50,6 +54,7 @@ class ClusterSimulation {
   Workloads workloads_;
   bool should_add_shards_ = false;
   bool should_change_membership_ = false;
+  bool should_code_ = false;
   bool is_healed_ = false;
   std::map<const SimulatedProcess*, uint64_t> eviction_counts_;
   std::map<uint64_t, Epoch> barrier_epochs_;  // The highest that was granted, by inode.

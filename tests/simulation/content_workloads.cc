@@ -313,6 +313,16 @@ class FileModelWorkload final : public Workload {
 
 }  // namespace
 
+void AddCodedFileWorkloads(Workload::Context context, Workloads& workloads) {
+  // Many files and few writes, so that most segments outlive their coding.
+  for (const std::string_view name : {"coded-1", "coded-2", "coded-3"}) {
+    workloads.push_back(std::make_unique<OverwriteWorkload>(
+        context, name,
+        OverwriteWorkload::Shape{
+            .file_count = 8, .block_count = 3, .block_size = 5 * kKiB, .max_operation_count = 2}));
+  }
+}
+
 void AddContentWorkloads(Workload::Context context, Workloads& workloads) {
   using enum RegisterWorkload::Mutation;
   for (const auto mutation : {kRename, kTruncate, kSetXattr}) {

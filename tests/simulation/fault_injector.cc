@@ -7,6 +7,7 @@
 
 #include "support/assertions.h"
 #include "support/client_files.h"
+#include "support/coding_steps.h"
 
 namespace epochfs {
 namespace {
@@ -139,6 +140,8 @@ Task<> FaultInjector::AddShardsDuringFault() {
   EXPECT_OK(co_await cluster_.AddShards(1 + random_.DrawInteger(2)));
   co_await faults.Join();
 }
+
+Task<> FaultInjector::InterruptCoding() { return StopServerAtTracePoint(kCodingSteps); }
 
 Task<> FaultInjector::ResetClientConnectionsDuringCommit() {
   for (SimulatedProcess* node : nodes_) node->disk().SetHung(true);

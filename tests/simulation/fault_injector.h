@@ -27,6 +27,8 @@ class FaultInjector {
   Task<> InjectFailuresDuringMove();
   // Adds one or two shards while a pool is full, or stops a server at one step of the addition.
   Task<> AddShardsDuringFault();
+  // Stops a server at one step of the coding of a segment.
+  Task<> InterruptCoding();
 
   // Directed faults. Each causes a race that random faults rarely cause.
   // Makes the clients resend mutations that still wait for the journal.

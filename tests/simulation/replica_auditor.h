@@ -19,6 +19,7 @@ class ReplicaAuditor {
   void RecordEvent(const SimulatedProcess& process, const AuditEvent& event);
   void AuditGroup(const ReplicaGroup& group);
   Task<> AuditMember(ReplicaGroup group, NodeId node_id);
+  Task<bool> IsUnreferenced(SegmentId segment_id);
   Task<Result<SegmentLengths>> ListSegments(const ReplicaGroup& group, NodeId node_id);
 
   StorageClusterFixture& cluster_;

@@ -59,6 +59,12 @@ ServerOptions MapServiceFixture::MakeServerOptions(const std::string& name) cons
 }
 
 bool MapServiceFixture::IsStorageHealthy(size_t node_count) const {
+  const auto is_catching_up = [&](const ReplicaGroup& group) {
+    return std::ranges::any_of(group.node_ids, [&](NodeId node_id) {
+      return !group.HasTrustedMember(node_id) && map().FindNode(node_id)->is_up();
+    });
+  };
+  if (std::ranges::any_of(map().coded_groups(), is_catching_up)) return false;
   return std::ranges::all_of(kAllPools, [&](PoolId pool_id) {
     std::set<NodeId> members;
     for (const ReplicaGroup& group : map().groups(pool_id)) {

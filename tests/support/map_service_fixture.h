@@ -42,7 +42,7 @@ class MapServiceFixture {
   const ClusterMap& map() const { return follower_.map(); }
 
   // True if `node_count` storage nodes are up, each has a group in every pool, and every group has
-  // three trusted members that are up.
+  // three trusted members that are up. In a coded group, the members that are up are trusted.
   bool IsStorageHealthy(size_t node_count) const;
 
  private:

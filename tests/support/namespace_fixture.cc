@@ -187,8 +187,8 @@ ShardFeeds NamespaceFixture::ReadFeeds() {
 
 FsckReport NamespaceFixture::RunFsck(InodeSource* source) {
   FsckReport report;
-  EXPECT_OK(simulator_.Run(
-      CheckFileSystem(source != nullptr ? *source : inode_source_, rpc_, cluster_.map(), report)));
+  EXPECT_OK(simulator_.Run(CheckFileSystem(source != nullptr ? *source : inode_source_, rpc_,
+                                           cluster_.follower(), report)));
   return report;
 }
 

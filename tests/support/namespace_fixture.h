@@ -49,6 +49,7 @@ class NamespaceFixture {
   Client& DrawClient() { return *clients_[simulator_.random().DrawInteger(clients_.size())]; }
   FeedClient& feed_client() { return *feed_; }
   InodeSource& inode_source() { return inode_source_; }
+  const RpcClient& rpc() const { return rpc_; }
 
  private:
   Task<Status> AddSubtree(std::string path, pb::Attributes attributes, NamespaceSnapshot& snapshot);

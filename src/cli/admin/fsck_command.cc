@@ -160,12 +160,12 @@ Task<Status> RunFsck(AdminConnection& connection, const FsckArguments& arguments
   FsckReport report;
   TaskScope progress;
   progress.Spawn(PrintProgress(rpc.runtime(), report));
-  CO_RETURN_IF_ERROR(co_await CheckFileSystem(source, rpc, follower.map(), report));
+  CO_RETURN_IF_ERROR(co_await CheckFileSystem(source, rpc, follower, report));
   if (arguments.should_repair && !report.mislinked_inodes.empty()) {
     const RepairArguments repair{source, report.mislinked_inodes};
     CO_RETURN_IF_ERROR((co_await RunWithClient<RepairArguments, RepairNames>(connection, repair)));
     report = {};
-    CO_RETURN_IF_ERROR(co_await CheckFileSystem(source, rpc, follower.map(), report));
+    CO_RETURN_IF_ERROR(co_await CheckFileSystem(source, rpc, follower, report));
   }
   PrintReport(report, follower.map().rollback_count(), arguments.is_json);
   if (arguments.should_repair && follower.map().rollback_count() > 0)

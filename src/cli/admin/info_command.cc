@@ -39,15 +39,22 @@ nlohmann::ordered_json ConvertToJson(const pb::Attributes& attributes) {
           {"split_count", attributes.split_count()}};
 }
 
+std::string FormatCode(StripeCode code) {
+  return fmt::format("{}+{}", code.data_count, code.parity_count);
+}
+
 void PrintInfoAsJson(const PathInfo& info) {
   nlohmann::ordered_json output = ConvertToJson(info.attributes);
   output["extents"] = nlohmann::ordered_json::array();
-  for (const auto& [extent, node_names] : info.extents) {
-    output["extents"].push_back({{"offset", extent.offset()},
-                                 {"length", extent.length()},
-                                 {"segment", extent.segment_id()},
-                                 {"group", extent.group_id()},
-                                 {"nodes", node_names}});
+  for (const auto& [extent, node_names, code] : info.extents) {
+    output["extents"].push_back(
+        {{"offset", extent.offset()},
+         {"length", extent.length()},
+         {"segment", extent.segment_id()},
+         {"group", extent.group_id()},
+         {"code", code == StripeCode() ? nlohmann::ordered_json()
+                                       : nlohmann::ordered_json(FormatCode(code))},
+         {"nodes", node_names}});
   }
   PrintJson(output);
 }
@@ -59,11 +66,11 @@ void PrintInfoAsText(const PathInfo& info) {
                value.is_string() ? value.get<std::string>() : value.dump());
   }
   if (info.extents.empty()) return;
-  Table rows = {{"OFFSET", "LENGTH", "SEGMENT", "GROUP", "NODES"}};
-  for (const auto& [extent, node_names] : info.extents) {
+  Table rows = {{"OFFSET", "LENGTH", "SEGMENT", "GROUP", "CODE", "NODES"}};
+  for (const auto& [extent, node_names, code] : info.extents) {
     rows.push_back({std::to_string(extent.offset()), std::to_string(extent.length()),
                     std::to_string(extent.segment_id()), std::to_string(extent.group_id()),
-                    absl::StrJoin(node_names, ",")});
+                    code == StripeCode() ? "-" : FormatCode(code), absl::StrJoin(node_names, ",")});
   }
   fmt::print("\n");
   PrintTable(rows);
@@ -73,7 +80,7 @@ Task<Status> RunInfo(AdminConnection& connection, const InfoArguments& arguments
   ConnectionPool& pool = connection.rpc().pool();
   Client client(pool, MakeProcessClientOptions(connection.map_service().addresses()));
   CO_RETURN_IF_ERROR(co_await client.Start());
-  const Result<PathInfo> info = co_await GetPathInfo(client, arguments.path);
+  const Result<PathInfo> info = co_await GetPathInfo(client, connection.rpc(), arguments.path);
   co_await client.Stop();
   if (!info) {
     co_return MakeError(info.error().code, "PATH={:?}: {}", arguments.path, info.error().message);

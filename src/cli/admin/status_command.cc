@@ -9,6 +9,7 @@
 #include "cli/commands.h"
 #include "cli/output.h"
 #include "map/health_problem.h"
+#include "map/server/placement/coded_group_creation.h"
 
 namespace epochfs {
 namespace {
@@ -39,6 +40,38 @@ std::string GetMembership(const ClusterMap& map, const pb::NodeInfo& node) {
 uint64_t GetUsedBytes(const pb::ClusterStatus& status, NodeId node_id) {
   const auto entry = status.node_used_bytes().find(ToInteger(node_id));
   return entry == status.node_used_bytes().end() ? 0 : entry->second;
+}
+
+// A map server of release 0.2.0 reports none, and has only replicas.
+uint64_t GetRawBytes(const pb::ClusterStatus& status, PoolId pool_id) {
+  const int index = ToInteger(pool_id);
+  return index < status.pool_raw_bytes_size() ? status.pool_raw_bytes(index)
+                                              : kReplicaCount * status.pool_used_bytes(index);
+}
+
+Json DescribeCoding(const ClusterMap& map) {
+  const pb::CodingPolicy& policy = map.pool(PoolId::kData).coding();
+  if (!policy.is_enabled()) return {};
+  const std::optional<StripeCode> code = ChooseStripeCode(map);
+  return {
+      {"code", code ? Json(fmt::format("{}+{}", code->data_count, code->parity_count)) : Json()},
+      {"delay_seconds", policy.delay_seconds()},
+      {"min_size_bytes", policy.min_size_bytes()},
+      {"group_count", map.coded_groups().size()}};
+}
+
+void PrintCoding(const pb::ClusterStatus& status, const ClusterMap& map) {
+  const Json coding = DescribeCoding(map);
+  if (coding.is_null() && status.coded_bytes() == 0) return;
+  const uint64_t used_bytes =
+      std::max<uint64_t>(status.pool_used_bytes(ToInteger(PoolId::kData)), 1);
+  std::string state = "off";
+  if (!coding.is_null())
+    state =
+        coding["code"].is_null() ? "too few failure domains" : coding["code"].get<std::string>();
+  fmt::print("Erasure coding: {}; {} of file data ({}%) is coded, and all of it takes {}\n", state,
+             FormatSize(status.coded_bytes()), 100 * status.coded_bytes() / used_bytes,
+             FormatSize(GetRawBytes(status, PoolId::kData)));
 }
 
 Json GetNameOrNull(const pb::ShardAssignment::Server& server) {
@@ -94,9 +127,12 @@ Json BuildJson(const pb::ClusterStatus& status, const ClusterMap& map, const Jso
         {{"name", GetPoolName(pool_id)},
          {"full", pool.is_full()},
          {"used_bytes", status.pool_used_bytes(ToInteger(pool_id))},
+         {"raw_bytes", GetRawBytes(status, pool_id)},
+         {"coded_bytes", pool_id == PoolId::kData ? status.coded_bytes() : 0},
          {"quota_bytes", pool.quota_bytes() == 0 ? Json() : Json(pool.quota_bytes())},
          {"group_count", map.groups(pool_id).size()}});
   }
+  json["pools"][ToInteger(PoolId::kData)]["coding"] = DescribeCoding(map);
   for (const pb::ShardAssignment& shard : map.shards()) {
     json["shards"].push_back({{"shard", shard.shard_id()},
                               {"server", GetNameOrNull(shard.active())},
@@ -191,6 +227,7 @@ void PrintSummary(const pb::ClusterStatus& status, const ClusterMap& map) {
     fmt::print(
         "    -> once every server and client runs this release: `epochfs cluster upgrade`\n");
   }
+  PrintCoding(status, map);
   if (!status.recent_evictions().empty()) {
     fmt::print("Recently evicted clients:");
     for (const auto& eviction : status.recent_evictions())

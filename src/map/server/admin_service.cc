@@ -4,7 +4,9 @@
 
 #include "map/map_summary.h"
 #include "map/server/cluster_metrics.h"
+#include "map/server/coding_policy.h"
 #include "map/server/health.h"
+#include "map/server/placement/coded_group_creation.h"
 
 namespace epochfs {
 namespace {
@@ -92,7 +94,11 @@ Task<Status> AdminService::CollectStatus(StatusBatch& batch) {
   pb::ClusterStatus& status = batch.status;
   status.set_map_snapshot(map.SerializeSnapshot());
   status.set_leader_name(leader_name_);
-  for (const PoolId pool_id : kAllPools) status.add_pool_used_bytes(usage.GetPoolBytes(pool_id));
+  for (const PoolId pool_id : kAllPools) {
+    status.add_pool_used_bytes(usage.GetPoolBytes(pool_id));
+    status.add_pool_raw_bytes(usage.GetRawBytes(pool_id));
+  }
+  status.set_coded_bytes(usage.coded_bytes());
   for (const auto& [node_id, node] : map.nodes()) {
     (*status.mutable_node_used_bytes())[ToInteger(node_id)] = usage.GetReport(node_id).used_bytes();
     if (node.is_up()) status.add_up_server_names(node.name());
@@ -126,6 +132,20 @@ Task<Result<pb::EpochResponse>> AdminService::SetPoolQuota(const CallContext& /*
   monitor_.usage().SetQuota(committer_.editor(), kAllPools[request.pool_id()],
                             request.quota_bytes());
   co_return co_await committer_.CommitAndGetEpoch();
+}
+
+Task<Result<pb::SetPoolCodingResponse>> AdminService::SetPoolCoding(
+    const CallContext& /*context*/, const pb::SetPoolCodingRequest& request) {
+  CO_RETURN_IF_ERROR(SetCodingPolicy(committer_.editor(), request));
+  const ClusterMap& map = committer_.editor().map();
+  pb::SetPoolCodingResponse response;
+  *response.mutable_policy() = map.pool(PoolId::kData).coding();
+  const StripeCode code = ChooseStripeCode(map).value_or(StripeCode());
+  response.set_data_count(code.data_count);
+  response.set_parity_count(code.parity_count);
+  CO_ASSIGN_OR_RETURN(const pb::EpochResponse committed, co_await committer_.CommitAndGetEpoch());
+  response.set_epoch(committed.epoch());
+  co_return response;
 }
 
 Task<Result<pb::AddShardsResponse>> AdminService::AddShards(const CallContext& /*context*/,

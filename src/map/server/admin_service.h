@@ -30,6 +30,8 @@ class AdminService {
                                              const pb::GetSpaceUsageRequest& request);
   Task<Result<pb::EpochResponse>> SetPoolQuota(const CallContext& context,
                                                const pb::SetPoolQuotaRequest& request);
+  Task<Result<pb::SetPoolCodingResponse>> SetPoolCoding(const CallContext& context,
+                                                        const pb::SetPoolCodingRequest& request);
   Task<Result<pb::AddShardsResponse>> AddShards(const CallContext& context,
                                                 const pb::AddShardsRequest& request);
   Task<Result<pb::BackupRecords>> GetBackup(const CallContext& context,

@@ -12,9 +12,9 @@ const Gauge kDownNodeCount("epochfs_cluster_storage_nodes_down", "Storage nodes 
 const Gauge kFullNodeCount("epochfs_cluster_storage_nodes_full", "Storage nodes that are full.");
 const Gauge kDownServerCount("epochfs_cluster_metadata_servers_down",
                              "Metadata servers that are down.");
-const Gauge kDegradedGroupCount(
-    "epochfs_cluster_groups_degraded",
-    "Replica groups with fewer than three trusted members that are up.");
+const Gauge kDegradedGroupCount("epochfs_cluster_groups_degraded",
+                                "Groups with a member that is untrusted or down.");
+const Gauge kCodedBytes("epochfs_pool_coded_bytes", "Logical bytes of file data in stripes.");
 const Gauge kBlocklistRangeCount("epochfs_cluster_blocklist_ranges",
                                  "Ranges of instance ids in the blocklist.");
 
@@ -23,10 +23,12 @@ struct PoolGauges {
       : PoolGauges({.name = "pool", .value = std::string(GetPoolName(pool_id))}) {}
   explicit PoolGauges(const MetricLabel& label)
       : used_bytes("epochfs_pool_used_bytes", "Logical bytes in the pool.", label),
+        raw_bytes("epochfs_pool_raw_bytes", "Bytes of the pool's replicas and fragments.", label),
         quota_bytes("epochfs_pool_quota_bytes", "The pool's quota; 0 is none.", label),
         is_full("epochfs_pool_full", "1 while the pool is full.", label) {}
 
   Gauge used_bytes;
+  Gauge raw_bytes;
   Gauge quota_bytes;
   Gauge is_full;
 };
@@ -55,13 +57,15 @@ void ExportClusterMetrics(const ClusterMap& map, const UsageTracker& usage,
            }));
   size_t degraded_count = 0;
   map.ForEachGroup([&](const ReplicaGroup& group) {
-    if (map.CountAvailableReplicas(group) < kReplicaCount) ++degraded_count;
+    if (map.CountAvailableReplicas(group) < group.member_count()) ++degraded_count;
   });
   SetGauge(kDegradedGroupCount, degraded_count);
+  SetGauge(kCodedBytes, usage.coded_bytes());
   SetGauge(kBlocklistRangeCount, map.blocklist().ranges().size());
   for (const PoolId pool_id : kAllPools) {
     const PoolGauges& gauges = kPoolGauges[ToInteger(pool_id)];
     SetGauge(gauges.used_bytes, usage.GetPoolBytes(pool_id));
+    SetGauge(gauges.raw_bytes, usage.GetRawBytes(pool_id));
     SetGauge(gauges.quota_bytes, map.pool(pool_id).quota_bytes());
     SetGauge(gauges.is_full, map.pool(pool_id).is_full());
   }

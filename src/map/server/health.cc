@@ -159,29 +159,41 @@ void CheckLatencies(const ClusterMap& map, const ServerMonitor& monitor, Problem
   for (const auto& [node_id, node] : map.nodes()) check_server("storage node", node);
 }
 
-void CheckGroups(const ClusterMap& map, ProblemList& problems) {
+// Checks either the coded groups or the others.
+void CheckGroups(const ClusterMap& map, bool is_coded, ProblemList& problems) {
+  const char* const unavailable_state = is_coded ? "coded groups have too few trusted members"
+                                                 : "replica groups have no trusted member";
   size_t degraded_count = 0;
   size_t unavailable_count = 0;
   absl::btree_set<std::string> awaited_names;
   absl::btree_set<std::string> damaged_names;  // One member of each unrecoverable group.
   map.ForEachGroup([&](const ReplicaGroup& group) {
+    if (group.is_coded() != is_coded) return;
     const size_t replica_count = map.CountAvailableReplicas(group);
-    if (replica_count == kReplicaCount) return;
-    ++(replica_count == 0 ? unavailable_count : degraded_count);
+    if (replica_count == group.member_count()) return;
+    const bool is_readable =
+        (is_coded ? map.CountReadableFragments(group) : replica_count) >= group.min_source_count();
+    ++(is_readable ? degraded_count : unavailable_count);
     bool needs_acceptance = !map.IsGroupRecoverable(group);
     for (const NodeId node_id :
          absl::btree_set<NodeId>(group.node_ids.begin(), group.node_ids.end())) {
       const pb::NodeInfo& node = *map.FindNode(node_id);
       if (node.is_up() && std::exchange(needs_acceptance, false)) damaged_names.insert(node.name());
     }
-    if (replica_count > 0) return;
+    if (is_readable) return;
     if (AreAllMembersLost(map, group)) {
       damaged_names.insert(map.FindNode(std::ranges::min(group.node_ids))->name());
     }
     for (const pb::NodeInfo* node : ListAwaitedNodes(map, group))
       awaited_names.insert(node->name());
   });
-  if (degraded_count > 0) {
+  if (degraded_count > 0 && is_coded) {
+    problems.AddWarning(
+        pb::HealthProblem::GROUPS_DEGRADED,
+        fmt::format("{} coded groups lack a current member", degraded_count),
+        "wait with `epochfs status --wait`: repair is automatic while a further failure domain has "
+        "space, and starts at once after `epochfs node lost NAME`");
+  } else if (degraded_count > 0) {
     problems.AddWarning(
         pb::HealthProblem::GROUPS_DEGRADED,
         fmt::format("{} replica groups have fewer than three current replicas", degraded_count),
@@ -191,16 +203,16 @@ void CheckGroups(const ClusterMap& map, ProblemList& problems) {
   if (awaited_names.empty() && !damaged_names.empty()) {
     problems.AddError(
         pb::HealthProblem::GROUPS_UNAVAILABLE,
-        fmt::format("{} replica groups have no trusted member, and their disks failed the check "
-                    "or are lost",
-                    unavailable_count),
+        fmt::format("{} {}, and their disks failed the check or are lost", unavailable_count,
+                    unavailable_state),
         fmt::format("check that the nodes have their latest data directories; then `epochfs node "
                     "accept-loss {}`, and `epochfs fsck`",
                     fmt::join(damaged_names, "`, `epochfs node accept-loss ")));
   } else if (unavailable_count > 0) {
     problems.AddError(
         pb::HealthProblem::GROUPS_UNAVAILABLE,
-        fmt::format("{} replica groups have no trusted member that is up", unavailable_count),
+        fmt::format("{} {} that {} up", unavailable_count, unavailable_state,
+                    is_coded ? "are" : "is"),
         awaited_names.empty()
             ? "wait for the members to catch up; if this persists, run `epochfs fsck`"
             : fmt::format("start {}; for each one whose disk is gone: `epochfs node lost NAME`",
@@ -212,7 +224,7 @@ void CheckFailureDomains(const ClusterMap& map, ProblemList& problems) {
   size_t group_count = 0;
   absl::btree_set<std::string> domains;
   map.ForEachGroup([&](const ReplicaGroup& group) {
-    for (size_t index = 0; index < kReplicaCount; ++index) {
+    for (size_t index = 0; index < group.member_count(); ++index) {
       if (!SharesFailureDomain(map, group, index)) continue;
       ++group_count;
       domains.insert(map.FindNode(group.node_ids[index])->failure_domain());
@@ -332,7 +344,7 @@ std::vector<pb::HealthProblem> FindHealthProblems(const ClusterMap& map,
   } else {
     CheckShards(map, monitor, problems);
     CheckPools(map, monitor.usage(), problems);
-    CheckGroups(map, problems);
+    for (const bool is_coded : {false, true}) CheckGroups(map, is_coded, problems);
     CheckFailureDomains(map, problems);
     CheckNodes(map, monitor, problems);
     CheckLatencies(map, monitor, problems);

@@ -43,6 +43,18 @@ void MapEditor::AddGroup(PoolId pool_id, const GroupMembers& node_ids) {
             .version = next_epoch()});
 }
 
+void MapEditor::AddCodedGroup(StripeCode code, const GroupMembers& node_ids) {
+  const GroupId group_id =
+      GetCodedGroupId(MakeGroupId(PoolId::kData, counters_.group_counter() + kMaxMemberCount));
+  ReserveStorageIds(group_id);
+  PutGroup({.group_id = group_id, .code = code, .node_ids = node_ids, .version = next_epoch()});
+}
+
+void MapEditor::ReserveStorageIds(GroupId group_id) {
+  const uint32_t last_counter = (ToInteger(group_id) / kGroupIdStride) + kMaxMemberCount - 1;
+  counters_.set_group_counter(std::max<uint32_t>(counters_.group_counter(), last_counter));
+}
+
 void MapEditor::PutGroup(const ReplicaGroup& group) {
   ++topology_edit_count_;
   StartEdit().group_ids.insert(group.group_id);

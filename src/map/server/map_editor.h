@@ -31,6 +31,9 @@ class MapEditor {
   void SetProgressMark(NodeId node_id, uint64_t mark);  // It is no edit of the topology.
   pb::PoolInfo& EditPool(PoolId pool_id);
   void AddGroup(PoolId pool_id, const GroupMembers& node_ids);
+  void AddCodedGroup(StripeCode code, const GroupMembers& node_ids);
+  // Keeps later groups from getting one of the storage ids of the coded group `group_id`.
+  void ReserveStorageIds(GroupId group_id);
   void PutGroup(const ReplicaGroup& group);
   void RemoveGroup(GroupId group_id);
   pb::MetadataServerInfo& EditMetadataServer(const std::string& name);  // Adds a missing one.

@@ -87,6 +87,7 @@ class MapServer::Impl {
     Route(kFindUnregisteredSegments, &Term::authority, &SegmentAuthority::FindUnregisteredSegments);
     Route(kGetSpaceUsage, &Term::admin, &AdminService::GetSpaceUsage);
     Route(kSetPoolQuota, &Term::admin, &AdminService::SetPoolQuota);
+    Route(kSetPoolCoding, &Term::admin, &AdminService::SetPoolCoding);
     Route(kAddShards, &Term::admin, &AdminService::AddShards);
     Route(kUpgradeCluster, &Term::upgrader, &ClusterUpgrader::UpgradeCluster);
     Route(kCreateKey, &Term::keys, &KeyService::CreateKey);

@@ -203,7 +203,7 @@ Task<Result<pb::EpochResponse>> ServerMonitor::ChangeNode(const CallContext& /*c
     const NodeId node_id{node->node_id()};
     instance_id = InstanceId{node->instance_id()};
     const uint64_t rollback_count = editor_.map().rollback_count();
-    CO_RETURN_IF_ERROR(ChangeStorageNode(editor_, node_id, request.action()));
+    CO_RETURN_IF_ERROR(ChangeStorageNode(editor_, usage(), node_id, request.action()));
     // A running shard would not notice that its local replica has become the only copy.
     if (editor_.map().rollback_count() != rollback_count) {
       shard_assigner_.RestartWriters("a loss of metadata was accepted");

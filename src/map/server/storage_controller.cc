@@ -3,9 +3,13 @@
 #include <ranges>
 
 #include "base/log.h"
+#include "map/accepted_loss.h"
+#include "map/server/coding_policy.h"
+#include "map/server/placement/coded_group_creation.h"
 #include "map/server/placement/group_creation.h"
 #include "map/server/placement/group_repair.h"
 #include "map/server/placement/rebalancing.h"
+#include "map/server/placement/stray_fragments.h"
 #include "map/server/storage_membership.h"
 
 namespace epochfs {
@@ -13,6 +17,10 @@ namespace {
 
 // Lets usage reports reflect the previous change of the groups.
 constexpr Duration kRebalancingDelay = 10s;
+// The placement of coded groups also depends on reports and on time.
+constexpr Duration kCodedPlacementInterval = 1s;
+// A coded group that lacks one member waits this many repair delays, by default 15 minutes.
+constexpr int kCodedRepairDelayFactor = 15;
 // Every client receives each changed node, so these bound the traffic of progress marks.
 constexpr Duration kProgressMarkInterval = 30s;
 constexpr size_t kMaxProgressMarkCount = 32;
@@ -30,6 +38,7 @@ void StorageController::HandleReport(NodeId node_id, const pb::StorageReport& re
       usage_.GetReport(node_id).is_namespace_full() != report.is_namespace_full();
   usage_.RecordReport(node_id, report);
   ApplyStorageReport(editor_, node_id, report);
+  AdoptStrayFragments(editor_, usage_, node_id);
   if (const auto entry = space_deadlines_.find(node_id); entry != space_deadlines_.end()) {
     entry->second =
         std::min(entry->second, detector_.observed_time() + kFaultyNodeSpaceWaitTimeout);
@@ -46,6 +55,7 @@ void StorageController::Reconcile() {
   if (have_pool_nodes_changed || placed_edit_count_ != editor_.topology_edit_count()) {
     placed_edit_count_ = editor_.topology_edit_count();
     next_rebalancing_time_ = now + kRebalancingDelay;
+    next_coded_placement_time_ = now;
     usage_.RecountGroups();
     for (const PoolId pool_id : kAllPools) {
       const NodeList eligible_nodes = ListEligibleNodes(editor_.map(), pool_id);
@@ -56,11 +66,35 @@ void StorageController::Reconcile() {
     next_rebalancing_time_ = now + kRebalancingDelay;
     RebalanceGroups(runtime_, editor_, usage_);
   }
+  if (now >= next_coded_placement_time_) {
+    next_coded_placement_time_ = now + kCodedPlacementInterval;
+    PlaceCodedGroups();
+  }
   usage_.UpdateFullFlags(editor_);
   if (now >= next_progress_mark_time_) {
     next_progress_mark_time_ = now + kProgressMarkInterval;
     RecordProgressMarks();
   }
+}
+
+void StorageController::PlaceCodedGroups() {
+  const ClusterMap& map = editor_.map();
+  if (map.pool(PoolId::kData).coding().is_enabled() || !map.coded_groups().empty()) {
+    const Duration now = detector_.observed_time();
+    absl::btree_set<NodeId> overdue_node_ids;
+    for (const auto& [node_id, node] : map.nodes()) {
+      const Duration repair_time = now + (kCodedRepairDelayFactor * options_.repair_delay);
+      if (node.is_up()) {
+        coded_repair_times_.erase(node_id);
+      } else if (now >= coded_repair_times_.try_emplace(node_id, repair_time).first->second) {
+        overdue_node_ids.insert(node_id);
+      }
+    }
+    const NodeList eligible_nodes = ListEligibleNodes(map, PoolId::kData);
+    RepairCodedGroups(runtime_, editor_, eligible_nodes, usage_, overdue_node_ids);
+    CreateAndRetireCodedGroups(runtime_, editor_, eligible_nodes);
+  }
+  UpdateCodingPolicy(editor_, usage_);
 }
 
 void StorageController::RecordProgressMarks() {
@@ -122,16 +156,18 @@ void StorageController::RemoveGroupIfEmpty(GroupId group_id) {
   if (group == nullptr || !group->is_retired || !group->AreAllMembersTrusted()) return;
   // Files may still refer to its lost records.
   if (std::ranges::count(editor_.map().pool(GetPool(group_id)).accepted_losses(),
-                         ToInteger(group_id), &pb::AcceptedLoss::group_id) > 0) {
+                         ToInteger(group_id), &pb::AcceptedLoss::group_id) > 0 ||
+      MayHaveLostStripes(editor_.map(), group->group_id, 0)) {
     return;
   }
   const auto is_this_group = [&](const pb::GroupVersion& reported) {
-    return GroupId{reported.group_id()} == group_id && reported.version() == group->version;
+    return reported.version() == group->version &&
+           editor_.map().FindGroup(GroupId{reported.group_id()}) == group;
   };
   const bool is_empty = std::ranges::all_of(group->node_ids, [&](NodeId node_id) {
     return std::ranges::any_of(usage_.GetReport(node_id).empty_groups(), is_this_group);
   });
-  if (is_empty) editor_.RemoveGroup(group_id);
+  if (is_empty) editor_.RemoveGroup(group->group_id);
 }
 
 }  // namespace epochfs

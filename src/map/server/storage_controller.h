@@ -26,6 +26,7 @@ class StorageController {
   void UpdateLiveness();
   // Ends the wait of writes for which only the nodes that are down have space.
   void FlagAwaitedNodesAsFull();
+  void PlaceCodedGroups();
   void RecordProgressMarks();
   void RemoveGroupIfEmpty(GroupId group_id);
 
@@ -34,10 +35,12 @@ class StorageController {
   const FailureDetector& detector_;
   MapServerOptions options_;
   UsageTracker usage_{editor_.map()};
-  absl::btree_map<NodeId, Duration> repair_times_;     // Of nodes that are down and in.
-  absl::btree_map<NodeId, Duration> space_deadlines_;  // Of down nodes for which writes wait.
+  absl::btree_map<NodeId, Duration> repair_times_;        // Of nodes that are down and in.
+  absl::btree_map<NodeId, Duration> space_deadlines_;     // Of down nodes for which writes wait.
+  absl::btree_map<NodeId, Duration> coded_repair_times_;  // Of nodes that are down.
   std::optional<uint64_t> placed_edit_count_;
   Duration next_rebalancing_time_{};
+  Duration next_coded_placement_time_{};
   Duration next_progress_mark_time_{};
 };
 

@@ -22,7 +22,7 @@ void RecordStart(const pb::StartStorageNodeRequest& request, pb::NodeInfo& node)
 void RevokeFormerTrust(MapEditor& editor, NodeId node_id, bool is_disk_intact) {
   editor.map().ForEachGroup([&](const ReplicaGroup& current) {
     ReplicaGroup group = current;
-    for (size_t index = 0; index < kReplicaCount; ++index) {
+    for (size_t index = 0; index < group.member_count(); ++index) {
       if (group.former_node_ids[index] != node_id) continue;
       group.former_trust_flags[index] = false;
       if (!is_disk_intact) group.former_node_ids[index] = NodeId{};
@@ -69,13 +69,25 @@ MemberState GetDiskState(const pb::StartStorageNodeRequest& request, const pb::N
   return is_intact ? MemberState::kRestarted : MemberState::kIncomplete;
 }
 
-Status DrainNode(MapEditor& editor, const pb::NodeInfo& node) {
+// Empty coded groups do not count, because they are retired when the cluster gets too small.
+size_t GetMaxMemberCount(const ClusterMap& map, const UsageTracker& usage) {
+  const bool is_usage_known = usage.HasAllReports(map);
+  size_t member_count = kReplicaCount;
+  for (const ReplicaGroup& group : map.coded_groups()) {
+    if (!is_usage_known || usage.GetCodedBytes(group.group_id) > 0)
+      member_count = std::max(member_count, group.member_count());
+  }
+  return member_count;
+}
+
+Status DrainNode(MapEditor& editor, const UsageTracker& usage, const pb::NodeInfo& node) {
   const size_t domain_count = CountFailureDomains(editor.map(), [&](const pb::NodeInfo& other) {
     return other.node_id() != node.node_id() && other.membership() == pb::NodeInfo::IN;
   });
-  if (domain_count < kReplicaCount) {
+  if (const size_t member_count = GetMaxMemberCount(editor.map(), usage);
+      domain_count < member_count) {
     return MakeError(ErrorCode::kBusy, "draining {} would leave {} failure domains; {} are needed",
-                     node.name(), domain_count, kReplicaCount);
+                     node.name(), domain_count, member_count);
   }
   editor.EditNode(NodeId{node.node_id()}).set_membership(pb::NodeInfo::DRAINING);
   return {};
@@ -106,7 +118,9 @@ Status DeclareNodeLost(MapEditor& editor, const pb::NodeInfo& node) {
 }
 
 void RecordAcceptedLoss(MapEditor& editor, const ReplicaGroup& group) {
-  auto& losses = *editor.EditPool(GetPool(group.group_id)).mutable_accepted_losses();
+  pb::PoolInfo& pool = editor.EditPool(GetPool(group.group_id));
+  auto& losses =
+      *(group.is_coded() ? pool.mutable_accepted_stripe_losses() : pool.mutable_accepted_losses());
   const auto previous =
       std::ranges::find(losses, ToInteger(group.group_id), &pb::AcceptedLoss::group_id);
   pb::AcceptedLoss& loss = previous != losses.end() ? *previous : *losses.Add();
@@ -137,9 +151,10 @@ Status AcceptLoss(MapEditor& editor, const pb::NodeInfo& node) {
   std::vector<ReplicaGroup> groups;
   map.ForEachGroup([&](const ReplicaGroup& group) {
     // A former member that is up is about to be reinstated.
-    const bool has_former_copy = std::ranges::any_of(group.former_node_ids, [&](NodeId node_id) {
-      return map.FindNode(node_id) != nullptr && map.FindNode(node_id)->is_up();
-    });
+    const bool has_former_copy =
+        !group.is_coded() && std::ranges::any_of(group.former_node_ids, [&](NodeId node_id) {
+          return map.FindNode(node_id) != nullptr && map.FindNode(node_id)->is_up();
+        });
     if (group.HasMember(NodeId{node.node_id()}) && !map.IsGroupRecoverable(group) &&
         !has_former_copy)
       groups.push_back(group);
@@ -171,7 +186,7 @@ Status AcceptLoss(MapEditor& editor, const pb::NodeInfo& node) {
   }
   for (ReplicaGroup& group : groups) {
     if (is_lost(group)) group.node_ids[0] = replacement->first;
-    for (size_t index = 0; index < kReplicaCount; ++index) {
+    for (size_t index = 0; index < group.member_count(); ++index) {
       group.member_states[index] = map.FindNode(group.node_ids[index])->is_lost()
                                        ? MemberState::kIncomplete
                                        : MemberState::kRestarted;
@@ -241,14 +256,15 @@ void SetNodeUp(MapEditor& editor, NodeId node_id, bool is_up) {
   if (node.is_full()) RequireDataCatchUp(editor, node_id);
 }
 
-Status ChangeStorageNode(MapEditor& editor, NodeId node_id, pb::ChangeNodeRequest::Action action) {
+Status ChangeStorageNode(MapEditor& editor, const UsageTracker& usage, NodeId node_id,
+                         pb::ChangeNodeRequest::Action action) {
   const pb::NodeInfo& node = *editor.map().FindNode(node_id);
   switch (action) {
     case pb::ChangeNodeRequest::ADD:
       editor.EditNode(node_id).set_membership(node.is_up() ? pb::NodeInfo::IN : pb::NodeInfo::OUT);
       return {};
     case pb::ChangeNodeRequest::DRAIN:
-      return DrainNode(editor, node);
+      return DrainNode(editor, usage, node);
     case pb::ChangeNodeRequest::REMOVE:
       return RemoveNode(editor, node);
     case pb::ChangeNodeRequest::DECLARE_LOST:

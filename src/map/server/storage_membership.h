@@ -2,6 +2,7 @@
 #pragma once
 
 #include "map/server/map_editor.h"
+#include "map/server/usage_tracker.h"
 
 namespace epochfs {
 
@@ -18,6 +19,7 @@ void ApplyStorageReport(MapEditor& editor, NodeId node_id, const pb::StorageRepo
 void SetNodeUp(MapEditor& editor, NodeId node_id, bool is_up);
 
 // Applies an operator's action, or refuses one that could lose data.
-Status ChangeStorageNode(MapEditor& editor, NodeId node_id, pb::ChangeNodeRequest::Action action);
+Status ChangeStorageNode(MapEditor& editor, const UsageTracker& usage, NodeId node_id,
+                         pb::ChangeNodeRequest::Action action);
 
 }  // namespace epochfs

@@ -92,14 +92,45 @@ void UsageTracker::SetGroupBytes(NodeId node_id, GroupId group_id, uint64_t size
   if (size_bytes > 0) node_bytes.emplace_back(node_id, size_bytes);
   RecountGroup(group_id, reported);
   if (node_bytes.empty()) groups_.erase(group_id);
+  if (const ReplicaGroup* group = map_->FindGroup(group_id); group != nullptr && group->is_coded())
+    RecountCodedGroup(*group);
 }
 
 void UsageTracker::RecountGroups() {
   for (auto& [group_id, reported] : groups_) RecountGroup(group_id, reported);
+  coded_group_bytes_.clear();
+  coded_bytes_ = 0;
+  for (const ReplicaGroup& group : map_->coded_groups()) RecountCodedGroup(group);
+}
+
+void UsageTracker::RecountCodedGroup(const ReplicaGroup& group) {
+  const MemberBytes member_bytes = ListMemberBytes(group);
+  uint64_t fragment_bytes = member_bytes.empty() ? 0 : member_bytes[(member_bytes.size() - 1) / 2];
+  for (size_t index = 0; member_bytes.empty() && index < group.member_count(); ++index) {
+    fragment_bytes =
+        std::max(fragment_bytes, GetStoredBytes(group.node_ids[index], group.GetStorageId(index)));
+  }
+  const uint64_t logical_bytes = group.code.data_count * fragment_bytes;
+  coded_bytes_ += logical_bytes - std::exchange(coded_group_bytes_[group.group_id], logical_bytes);
+}
+
+uint64_t UsageTracker::GetCodedBytes(GroupId group_id) const {
+  const auto entry = coded_group_bytes_.find(group_id);
+  return entry == coded_group_bytes_.end() ? 0 : entry->second;
+}
+
+uint64_t UsageTracker::GetStoredBytes(NodeId node_id, GroupId storage_id) const {
+  const auto reported = groups_.find(storage_id);
+  if (reported == groups_.end()) return 0;
+  const auto& node_bytes = reported->second.node_bytes;
+  const auto entry = std::ranges::find(node_bytes, node_id, &std::pair<NodeId, uint64_t>::first);
+  return entry == node_bytes.end() ? 0 : entry->second;
 }
 
 void UsageTracker::RecountGroup(GroupId group_id, ReportedGroup& reported) {
-  const MemberBytes member_bytes = ListMemberBytes(group_id, reported);
+  const ReplicaGroup* group = map_->FindGroup(group_id);
+  const MemberBytes member_bytes =
+      group == nullptr || group->is_coded() ? MemberBytes() : ListMemberBytes(*group);
   reported.may_have_obsolete_segments =
       member_bytes.size() < kReplicaCount ||
       (reported.may_have_obsolete_segments && member_bytes[0] != member_bytes[1]);
@@ -111,23 +142,20 @@ void UsageTracker::RecountGroup(GroupId group_id, ReportedGroup& reported) {
       excess_bytes - std::exchange(reported.excess_bytes, excess_bytes);
 }
 
-UsageTracker::MemberBytes UsageTracker::ListMemberBytes(GroupId group_id,
-                                                        const ReportedGroup& reported) const {
-  const ReplicaGroup* group = map_->FindGroup(group_id);
+UsageTracker::MemberBytes UsageTracker::ListMemberBytes(const ReplicaGroup& group) const {
   MemberBytes member_bytes;
-  for (size_t index = 0; group != nullptr && index < kReplicaCount; ++index) {
-    if (!map_->IsReplicaAvailable(*group, index)) continue;
-    const auto entry = std::ranges::find(reported.node_bytes, group->node_ids[index],
-                                         &std::pair<NodeId, uint64_t>::first);
-    member_bytes.push_back(entry == reported.node_bytes.end() ? 0 : entry->second);
+  for (size_t index = 0; index < group.member_count(); ++index) {
+    if (map_->IsReplicaAvailable(group, index))
+      member_bytes.push_back(GetStoredBytes(group.node_ids[index], group.GetStorageId(index)));
   }
   std::ranges::sort(member_bytes);
   return member_bytes;
 }
 
 uint64_t UsageTracker::EstimateReplicaBytes(GroupId group_id, const ReportedGroup& reported) const {
-  if (map_->FindGroup(group_id) == nullptr) return 0;
-  const MemberBytes member_bytes = ListMemberBytes(group_id, reported);
+  const ReplicaGroup* group = map_->FindGroup(group_id);
+  if (group == nullptr || group->is_coded()) return 0;
+  const MemberBytes member_bytes = ListMemberBytes(*group);
   if (!member_bytes.empty()) {
     // Members that return still have the segments that were deleted during their outage. Otherwise
     // the lower median is better than the minimum, which waits for the last of three reports.
@@ -159,7 +187,8 @@ uint64_t UsageTracker::GetNodePoolBytes(NodeId node_id, PoolId pool_id) const {
 uint64_t UsageTracker::GetPoolBytes(PoolId pool_id) const {
   const int64_t replica_bytes =
       static_cast<int64_t>(replica_bytes_[ToInteger(pool_id)]) - excess_bytes_[ToInteger(pool_id)];
-  return static_cast<uint64_t>(std::max<int64_t>(replica_bytes, 0)) / kReplicaCount;
+  return (static_cast<uint64_t>(std::max<int64_t>(replica_bytes, 0)) / kReplicaCount) +
+         (pool_id == PoolId::kData ? coded_bytes_ : 0);
 }
 
 uint64_t UsageTracker::ComputeDataSpace(const ClusterMap& map) const {

@@ -26,6 +26,12 @@ class UsageTracker {
   uint64_t GetNodePoolBytes(NodeId node_id, PoolId pool_id) const;
   // Returns logical bytes. A group counts once, however many complete or partial copies it has.
   uint64_t GetPoolBytes(PoolId pool_id) const;
+  // Returns the bytes of all replicas and fragments.
+  uint64_t GetRawBytes(PoolId pool_id) const { return replica_bytes_[ToInteger(pool_id)]; }
+  // The logical bytes in the stripes of all coded groups, or of one.
+  uint64_t coded_bytes() const { return coded_bytes_; }
+  uint64_t GetCodedBytes(GroupId group_id) const;
+  uint64_t GetStoredBytes(NodeId node_id, GroupId storage_id) const;
   pb::SpaceUsage GetSpaceUsage(const ClusterMap& map) const;
   // Returns how much a node may write before it reports again: so little that all nodes together
   // use only a fraction of the space that is left below a quota.
@@ -55,9 +61,10 @@ class UsageTracker {
                     const pb::StorageReport& report);
   void SetGroupBytes(NodeId node_id, GroupId group_id, uint64_t size_bytes);
   void RecountGroup(GroupId group_id, ReportedGroup& reported);
+  void RecountCodedGroup(const ReplicaGroup& group);
   // Returns the sizes on the members that are trusted and up, in ascending order.
-  MemberBytes ListMemberBytes(GroupId group_id, const ReportedGroup& reported) const;
-  // Returns the size of three replicas, from the members that are up to date.
+  MemberBytes ListMemberBytes(const ReplicaGroup& group) const;
+  // Returns the size of three replicas, from the members that are up to date, or 0 for fragments.
   uint64_t EstimateReplicaBytes(GroupId group_id, const ReportedGroup& reported) const;
   // Returns the logical bytes of file data that fit on the nodes.
   uint64_t ComputeDataSpace(const ClusterMap& map) const;
@@ -69,8 +76,10 @@ class UsageTracker {
 
   const ClusterMap* map_ = nullptr;
   absl::flat_hash_map<NodeId, pb::StorageReport> reports_;
-  std::array<uint64_t, kPoolCount> replica_bytes_{};  // The sums over reports_.
-  absl::flat_hash_map<GroupId, ReportedGroup> groups_;
+  std::array<uint64_t, kPoolCount> replica_bytes_{};    // The sums over reports_.
+  absl::flat_hash_map<GroupId, ReportedGroup> groups_;  // By storage id.
+  absl::flat_hash_map<GroupId, uint64_t> coded_group_bytes_;
+  uint64_t coded_bytes_ = 0;                        // Their sum.
   std::array<int64_t, kPoolCount> excess_bytes_{};  // The sums over groups_.
 };
 

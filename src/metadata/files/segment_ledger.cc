@@ -39,6 +39,22 @@ uint64_t GetGarbageBytes(const pb::SegmentUsage& usage) {
   return usage.committed_length() - std::min(usage.committed_length(), usage.referenced_bytes());
 }
 
+void RegisterStripe(Transaction& transaction, const pb::StripeLocation& stripe) {
+  pb::SegmentUsage usage;
+  usage.set_segment_id(stripe.stripe_id());
+  usage.set_group_id(stripe.group_id());
+  usage.set_is_registered(true);
+  PutMessage(transaction, GetSegmentPartition(SegmentId{stripe.stripe_id()}), "", usage);
+}
+
+void DeregisterStripe(Transaction& transaction, const pb::StripeLocation& stripe,
+                      pb::StoredDeletion& deletion) {
+  transaction.Delete(GetSegmentPartition(SegmentId{stripe.stripe_id()}), "");
+  pb::SegmentUsage& fragments = *deletion.add_segments();
+  fragments.set_segment_id(stripe.stripe_id());
+  fragments.set_group_id(stripe.group_id());
+}
+
 void SegmentLedger::RegisterSegment(const pb::SegmentGrant& grant) {
   const SegmentId segment_id{grant.segment_id()};
   const bool is_embedded = FindEmbeddingInode(segment_id).has_value();
@@ -146,6 +162,7 @@ pb::StoredDeletion SegmentLedger::FlushChanges() {
   std::ranges::sort(unused_segment_ids_);
   const auto try_release = [&](pb::SegmentUsage& usage) {
     if (UpdateRetention(usage)) return false;
+    if (usage.has_stripe()) DeregisterStripe(transaction_, usage.stripe(), deletion);
     if (!std::ranges::binary_search(unused_segment_ids_, SegmentId{usage.segment_id()})) {
       pb::SegmentUsage& segment = *deletion.add_segments();
       segment.set_segment_id(usage.segment_id());

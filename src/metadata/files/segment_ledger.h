@@ -22,6 +22,12 @@ std::optional<InodeId> FindEmbeddingInode(SegmentId segment_id);
 // Returns the stored bytes that no extent refers to, or 0 while the segment is registered.
 uint64_t GetGarbageBytes(const pb::SegmentUsage& usage);
 
+// A stripe has a registered row of its own, which no ledger changes. It exists from the start of
+// its attempt until that is aborted or its source is deleted. Snapshots retain only the source.
+void RegisterStripe(Transaction& transaction, const pb::StripeLocation& stripe);
+void DeregisterStripe(Transaction& transaction, const pb::StripeLocation& stripe,
+                      pb::StoredDeletion& deletion);
+
 // The segment usage of one file, as one transaction changes it. Maintains shadowed_bytes.
 class SegmentLedger {
  public:

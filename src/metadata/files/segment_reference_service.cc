@@ -2,6 +2,7 @@
 
 #include "feed/server/feed_tables.h"
 #include "metadata/files/segment_ledger.h"
+#include "metadata/files/segment_lookup.h"
 #include "runtime/for_each.h"
 #include "stream/storage_methods.h"
 
@@ -14,6 +15,7 @@ constexpr size_t kSegmentCheckConcurrency = 64;
 
 void SegmentReferenceService::RegisterMethods(const ShardRoutes<SegmentReferenceService>& routes) {
   routes.Add(kFindUnreferencedSegments, &SegmentReferenceService::FindUnreferencedSegments);
+  routes.Add(kLocateSegment, &SegmentReferenceService::LocateSegment);
 }
 
 Task<Result<pb::FindUnreferencedSegmentsResponse>>
@@ -52,16 +54,30 @@ SegmentReferenceService::FindUnreferencedSegments(
   co_return response;
 }
 
+Task<Result<pb::LocateSegmentResponse>> SegmentReferenceService::LocateSegment(
+    CallContext& /*call*/, const pb::LocateSegmentRequest& request) {
+  const SegmentId segment_id{request.segment_id()};
+  if (GetAuthority(segment_id) != shard_.shard_id) {
+    co_return MakeError(ErrorCode::kInvalidArgument,
+                        "shard={} is not the authority of segment_id={}", shard_.shard_id,
+                        segment_id);
+  }
+  std::optional<pb::SegmentUsage> usage;
+  CO_RETURN_IF_ERROR(co_await shard_.store.Execute([&](Transaction& transaction) -> Status {
+    ASSIGN_OR_RETURN(usage, FindSegmentUsage(transaction, inodes_, segment_id));
+    return {};
+  }));
+  pb::LocateSegmentResponse response;
+  response.set_is_referenced(usage.has_value());
+  if (usage && usage->has_stripe()) *response.mutable_stripe() = usage->stripe();
+  response.set_epoch(ToInteger(shard_.map().epoch()));
+  co_return response;
+}
+
 Result<bool> SegmentReferenceService::IsSegmentReferenced(Transaction& transaction,
                                                           SegmentId segment_id) {
-  pb::FileContent content;
-  if (const std::optional<InodeId> inode_id = FindEmbeddingInode(segment_id)) {
-    ASSIGN_OR_RETURN(auto inode, inodes_.Find(transaction, *inode_id, LockMode::kNone));
-    if (inode) content = std::move(*inode->mutable_content());
-  }
-  SegmentLedger ledger(transaction, content);
-  ASSIGN_OR_RETURN(const pb::SegmentUsage* usage, ledger.FindUsage(segment_id));
-  if (usage != nullptr) return true;
+  ASSIGN_OR_RETURN(const auto usage, FindSegmentUsage(transaction, inodes_, segment_id));
+  if (usage) return !usage->are_replicas_released();
   return FeedArchiveIndex(transaction).HasSegment(segment_id);
 }
 

@@ -4,10 +4,11 @@
 #include "proto/storage.pb.h"
 #include "shard/shard_context.h"
 #include "shard/shard_router.h"
+#include "stream/coding/stripe_methods.h"
 
 namespace epochfs {
 
-// Serves kFindUnreferencedSegments for the shard's files and its feed archive.
+// Serves kFindUnreferencedSegments for the shard's files and its feed archive, and kLocateSegment.
 class SegmentReferenceService {
  public:
   SegmentReferenceService(const ShardContext& shard, InodeTable& inodes)
@@ -18,6 +19,8 @@ class SegmentReferenceService {
  private:
   Task<Result<pb::FindUnreferencedSegmentsResponse>> FindUnreferencedSegments(
       CallContext& call, const pb::FindUnreferencedSegmentsRequest& request);
+  Task<Result<pb::LocateSegmentResponse>> LocateSegment(CallContext& call,
+                                                        const pb::LocateSegmentRequest& request);
   Result<bool> IsSegmentReferenced(Transaction& transaction, SegmentId segment_id);
 
   const ShardContext& shard_;

@@ -4,6 +4,7 @@
 
 #include "map/accepted_loss.h"
 #include "map/segment_grant.h"
+#include "metadata/coding/coding_queue.h"
 #include "metadata/files/extent_purger.h"
 #include "metadata/files/unclosed_files.h"
 #include "metadata/files/unreadable_ranges.h"
@@ -113,14 +114,16 @@ void ConsumeReservation(Transaction& transaction, const pb::CommitStreamRequest&
   stream.set_reserved_bytes(reserved_bytes);
 }
 
-Status DeregisterFinishedSegments(const pb::CommitStreamRequest& commit, pb::StoredStream& stream,
+Status DeregisterFinishedSegments(const ShardContext& shard, Transaction& transaction,
+                                  const pb::CommitStreamRequest& commit, pb::StoredStream& stream,
                                   SegmentLedger& ledger) {
   SegmentGrants& segments = *stream.mutable_segments();
   for (const uint64_t segment_id : commit.finished_segments()) {
     const auto segment = FindSegmentPosition(segments, segment_id);
     if (segment == segments.cend() || segment->segment_id() != segment_id) continue;
     segments.erase(segment);
-    RETURN_IF_ERROR(ledger.DeregisterSegment(SegmentId{segment_id}, /*is_unused=*/false));
+    RETURN_IF_ERROR(DeregisterAndQueueSegment(shard, transaction, ledger, SegmentId{segment_id},
+                                              /*is_unused=*/false));
   }
   return {};
 }
@@ -378,7 +381,8 @@ Status StreamTable::CommitStream(Transaction& transaction, const pb::CommitStrea
                           bytes = old_reserved_bytes - stream.reserved_bytes()] {
       admitted_writes_.RecordCommit(stream_id, bytes);
     });
-    RETURN_IF_ERROR(DeregisterFinishedSegments(commit, stream, editor.segments()));
+    RETURN_IF_ERROR(
+        DeregisterFinishedSegments(shard_, transaction, commit, stream, editor.segments()));
     StoreStream(transaction, stream);
   }
   editor.FlushChanges();
@@ -401,8 +405,9 @@ Status StreamTable::CloseStream(Transaction& transaction, const pb::StoredStream
   const absl::flat_hash_set<uint64_t> unused_ids(unused_segment_ids.begin(),
                                                  unused_segment_ids.end());
   for (const pb::SegmentGrant& segment : stream.segments()) {
-    RETURN_IF_ERROR(ledger.DeregisterSegment(SegmentId{segment.segment_id()},
-                                             unused_ids.contains(segment.segment_id())));
+    RETURN_IF_ERROR(DeregisterAndQueueSegment(shard_, transaction, ledger,
+                                              SegmentId{segment.segment_id()},
+                                              unused_ids.contains(segment.segment_id())));
   }
   ChargeReservation(transaction, stream, /*reserved_bytes=*/0);
   transaction.Delete(kStreamPartition, EncodeKey(stream.stream_id()));

@@ -88,10 +88,11 @@ SessionMonitor::StorageOutage SessionMonitor::GetStorageOutage() const {
     return {.blocks_writes = true, .blocks_reads = true};
   const ClusterMap& map = shard_.map();
   const auto is_unreadable = [&](const ReplicaGroup& group) {
-    return map.CountAvailableReplicas(group) == 0;
+    return map.CountAvailableReplicas(group) < group.min_source_count();
   };
   return {.blocks_writes = AreFileWritesBlocked(shard_.runtime, map),
-          .blocks_reads = std::ranges::any_of(map.groups(PoolId::kData), is_unreadable)};
+          .blocks_reads = std::ranges::any_of(map.groups(PoolId::kData), is_unreadable) ||
+                          std::ranges::any_of(map.coded_groups(), is_unreadable)};
 }
 
 bool SessionMonitor::AdvanceLeaseTimer(Session& session) {

@@ -1,5 +1,8 @@
 #include "storage/repair/content_comparer.h"
 
+#include "runtime/for_each.h"
+#include "storage/repair/record_fetch.h"
+
 namespace epochfs {
 namespace {
 
@@ -32,20 +35,39 @@ Task<> ContentComparer::VerifyAndCompare(const Segment& segment) {
   }
 }
 
+Task<Status> ContentComparer::ConfirmContent(const Segment& segment, GroupMembers members) {
+  const auto local = co_await store_.reader().VerifySegment(segment, segment.length());
+  co_return co_await ForEachConcurrently(
+      members, members.size(), [&](NodeId node_id) -> Task<Status> {
+        if (node_id == node_epoch_.node_id()) co_return {};
+        const Outcome outcome = co_await CompareWithNode(segment, local, node_id);
+        if (outcome == Outcome::kEqual || outcome == Outcome::kEqualPrefix) co_return {};
+        co_return MakeError(
+            outcome == Outcome::kDifferent ? ErrorCode::kCorrupt : ErrorCode::kUnavailable,
+            "node_id={} did not confirm the content of segment_id={}", node_id,
+            segment.key().segment_id);
+      });
+}
+
 Task<ContentComparer::Outcome> ContentComparer::CompareWithNode(
     const Segment& segment, pb::VerifySegmentsResponse::Replica local, NodeId node_id) {
   if (local.length() == 0) co_return Outcome::kEqual;
   const pb::NodeInfo* node = node_epoch_.map().FindNode(node_id);
-  if (local.is_corrupt() || node == nullptr || !node->is_up() ||
+  const ReplicaGroup* group = node_epoch_.map().FindGroup(segment.key().group_id);
+  if (local.is_corrupt() || group == nullptr || node == nullptr || !node->is_up() ||
       rpc_.runtime().GetTime() < retry_times_[node_id]) {
     co_return Outcome::kUnknown;
   }
   pb::VerifySegmentsRequest request;
   pb::SegmentReference& reference = *request.add_segments();
   reference.set_segment_id(ToInteger(segment.key().segment_id));
-  reference.set_group_id(ToInteger(segment.key().group_id));
+  reference.set_group_id(ToInteger(GetStorageIdOfNode(*group, node_id)));
   reference.set_min_length(local.length());
   const Address address = node->address();
+  // Fragments differ, but each header lists the checksums of all of them.
+  const auto get_checksum = [is_coded = group->is_coded()](const auto& replica) {
+    return is_coded ? replica.header_checksum() : replica.content_checksum();
+  };
   const auto response =
       co_await rpc_.Call(kVerifySegments, address, request, {.timeout = kVerifyTimeout});
   if (HasErrorCode(response, ErrorCode::kTimeout)) {
@@ -56,7 +78,7 @@ Task<ContentComparer::Outcome> ContentComparer::CompareWithNode(
   const bool is_shorter = remote.length() < local.length();
   if (is_shorter) local = co_await store_.reader().VerifySegment(segment, remote.length());
   if (remote.is_corrupt() || local.is_corrupt() || local.length() == 0) co_return Outcome::kUnknown;
-  if (remote.content_checksum() != local.content_checksum()) co_return Outcome::kDifferent;
+  if (get_checksum(remote) != get_checksum(local)) co_return Outcome::kDifferent;
   co_return is_shorter ? Outcome::kEqualPrefix : Outcome::kEqual;
 }
 

@@ -19,6 +19,8 @@ class ContentComparer {
   // Verifies the local replica, and compares it with the next member that has all of it. The
   // members form a cycle, so one comparison by each finds any difference.
   Task<> VerifyAndCompare(const Segment& segment);
+  // Succeeds if the replicas on all `members` are intact, and agree on the records that they share.
+  Task<Status> ConfirmContent(const Segment& segment, GroupMembers members);
   // Forgets the differences that no longer exist. Runs until it is cancelled.
   Task<> RunRechecks();
 

@@ -1,5 +1,6 @@
 #include "storage/repair/group_catch_up.h"
 
+#include "map/accepted_loss.h"
 #include "runtime/backoff.h"
 #include "runtime/for_each.h"
 
@@ -8,6 +9,7 @@ namespace {
 
 // A small segment costs one round trip and one commit. ReplicaCopier bounds the bytes in flight.
 constexpr size_t kSegmentConcurrency = 256;
+constexpr size_t kFragmentConcurrency = 8;  // Each reads from many nodes at once.
 
 bool IsRestartedMember(const ReplicaGroup& group, NodeId node_id) {
   return group.HasMemberInState(node_id, MemberState::kRestarted) ||
@@ -33,6 +35,30 @@ bool ShouldThrottleCopy(const ReplicaGroup& group, NodeId node_id) {
          std::ranges::count_if(group.node_ids, is_trusted) == kReplicaCount - 1;
 }
 
+// A stripe that can be decoded is on one of any parity_count + 1 members, so these many with intact
+// disks list all of them. Returns none if too few are up.
+std::vector<NodeId> ChooseStripeListers(const ClusterMap& map, const ReplicaGroup& group,
+                                        NodeId node_id) {
+  const auto is_intact = [&](NodeId member_id) {
+    return !group.HasMemberInState(member_id, MemberState::kIncomplete);
+  };
+  const size_t required_count = group.code.parity_count + (is_intact(node_id) ? 0 : 1);
+  std::vector<NodeId> sources;
+  for (const NodeId member_id : group.node_ids) {
+    if (member_id == node_id || !is_intact(member_id) || !map.FindNode(member_id)->is_up())
+      continue;
+    sources.push_back(member_id);
+    if (sources.size() == required_count) return sources;
+  }
+  return {};
+}
+
+// Returns the former member at the node's index if that is up, or else NodeId{0}.
+NodeId FindRunningPredecessor(const ClusterMap& map, const ReplicaGroup& group, NodeId node_id) {
+  const NodeId former_id = group.former_node_ids[group.FindMemberIndex(node_id).value_or(0)];
+  return GetNodeAddress(map, former_id) ? former_id : NodeId{};
+}
+
 }  // namespace
 
 Result<std::vector<NodeId>> ChooseCatchUpSources(Runtime& runtime, const ClusterMap& map,
@@ -47,6 +73,9 @@ Result<std::vector<NodeId>> ChooseCatchUpSources(Runtime& runtime, const Cluster
     if (node.is_up() && group.HasTrustedMember(member_id)) trusted_ids.push_back(member_id);
   }
   if (!trusted_ids.empty()) return std::vector{trusted_ids[runtime.GetRandom(trusted_ids.size())]};
+  if (group.is_coded()) {
+    if (auto sources = ChooseStripeListers(map, group, node_id); !sources.empty()) return sources;
+  }
   // A disk that passed the check may be a recent snapshot, so any holder may have the only copy.
   std::ranges::remove_copy(group.former_node_ids, std::back_inserter(other_ids), NodeId{});
   if (map.IsGroupRecoverable(group)) return other_ids;
@@ -65,11 +94,19 @@ Task<> GroupCatchUp::CatchUp(GroupId group_id) {
 }
 
 Task<Status> GroupCatchUp::TryCatchUp(GroupId group_id) {
-  const Semaphore::Permit permit = co_await permits_[ToInteger(GetPool(group_id))].Acquire();
+  const bool is_coded = node_epoch_.map().FindGroup(group_id)->is_coded();
+  const Semaphore::Permit permit =
+      co_await (is_coded ? coded_permits_ : permits_[ToInteger(GetPool(group_id))]).Acquire();
   const ReplicaGroup group = *node_epoch_.map().FindGroup(group_id);
   CO_ASSIGN_OR_RETURN(
-      const std::vector<NodeId> sources,
+      std::vector<NodeId> sources,
       ChooseCatchUpSources(runtime_, node_epoch_.map(), group, node_epoch_.node_id()));
+  // After a forced restore, it may have stripes that no member lists.
+  if (const NodeId predecessor =
+          FindRunningPredecessor(node_epoch_.map(), group, node_epoch_.node_id());
+      is_coded && predecessor != NodeId{}) {
+    sources.push_back(predecessor);
+  }
   Status status;
   const std::vector<SegmentId> local_ids = copier_.ListLocalDetachedSegments(group_id);
   absl::btree_set<SegmentId> detached_ids(local_ids.begin(), local_ids.end());
@@ -81,7 +118,8 @@ Task<Status> GroupCatchUp::TryCatchUp(GroupId group_id) {
   }
   // A trusted source has every acknowledged record in its segments.
   const auto is_trusted = [&](NodeId source) { return group.HasTrustedMember(source); };
-  if (detached_ids.empty() || std::ranges::any_of(sources, is_trusted)) co_return status;
+  if (is_coded || detached_ids.empty() || std::ranges::any_of(sources, is_trusted))
+    co_return status;
   const pb::SpaceClass space_class = ChooseSpaceClass(group, node_epoch_.node_id());
   CO_RETURN_IF_ERROR(co_await ForEachConcurrently(
       detached_ids, kSegmentConcurrency, [&](const SegmentId& segment_id) {
@@ -95,8 +133,9 @@ Task<Status> GroupCatchUp::CopyFromSource(const ReplicaGroup& group, NodeId sour
   Status corruption;
   ReplicaDifference difference;
   do {
-    CO_ASSIGN_OR_RETURN(difference,
-                        co_await copier_.ComparePage(group, source, difference.next_segment_id));
+    CO_ASSIGN_OR_RETURN(difference, co_await copier_.ComparePage(
+                                        group, GetStorageIdOfNode(group, node_epoch_.node_id()),
+                                        source, difference.next_segment_id));
     runtime_.ReachTracePoint("storage.page_compared");
     detached_ids.insert(difference.detached_segment_ids.begin(),
                         difference.detached_segment_ids.end());
@@ -110,6 +149,11 @@ Task<Status> GroupCatchUp::CopyFromSource(const ReplicaGroup& group, NodeId sour
 Task<Status> GroupCatchUp::CopySegments(const ReplicaGroup& group, NodeId source,
                                         std::span<const SegmentSummary> segments,
                                         Status& corruption) {
+  if (group.is_coded()) {
+    co_return co_await ForEachConcurrently(
+        segments, kFragmentConcurrency,
+        [&](const SegmentSummary& stripe) { return RebuildFragment(group, stripe, corruption); });
+  }
   const pb::SpaceClass space_class = ChooseSpaceClass(group, node_epoch_.node_id());
   co_return co_await ForEachConcurrently(
       segments, kSegmentConcurrency, [&](const SegmentSummary& segment) -> Task<Status> {
@@ -125,6 +169,28 @@ Task<Status> GroupCatchUp::CopySegments(const ReplicaGroup& group, NodeId source
         }
         co_return status;
       });
+}
+
+Task<Status> GroupCatchUp::RebuildFragment(const ReplicaGroup& group, SegmentSummary stripe,
+                                           Status& corruption) {
+  const ClusterMap& map = node_epoch_.map();
+  const NodeId node_id = node_epoch_.node_id();
+  // A restarted member lacks little, and a group that lacks two fragments is at risk.
+  const bool is_copy = FindRunningPredecessor(map, group, node_id) != NodeId{};
+  if (!IsRestartedMember(group, node_id) &&
+      map.CountReadableFragments(group) + 1 >= group.member_count())
+    co_await throttle_.WaitForBudget(stripe.length * (is_copy ? 1 : group.code.data_count));
+  Status status =
+      co_await copier_.CopySegment(group, stripe, NodeId{}, ChooseSpaceClass(group, node_id));
+  const bool is_undecodable = HasErrorCode(status, ErrorCode::kNotFound);
+  if (!is_undecodable && !HasErrorCode(status, ErrorCode::kUnavailable)) co_return status;
+  if (is_undecodable && MayHaveLostStripes(map, group.group_id, stripe.group_version)) co_return {};
+  // A replica of its source that remains is no reason to skip it: that deletion may be in flight.
+  std::vector<SegmentKey> keys(1, {group.group_id, stripe.segment_id});
+  if (!(co_await collector_.CheckReferences(std::move(keys))).unreferenced_keys.empty())
+    co_return {};
+  if (is_undecodable) corruption = std::exchange(status, {});
+  co_return status;
 }
 
 }  // namespace epochfs

@@ -12,7 +12,8 @@ namespace epochfs {
 
 // Returns the other nodes whose records `node_id` must hold before it may be trusted in `group`:
 // any one trusted member, or else all members and former members that are not lost, provided that
-// the group is recoverable. Fails with kUnavailable if neither exists.
+// the group is recoverable. Fails with kUnavailable if neither exists. In a coded group, the
+// sources only list the stripes, and parity_count + 1 intact members are enough.
 Result<std::vector<NodeId>> ChooseCatchUpSources(Runtime& runtime, const ClusterMap& map,
                                                  const ReplicaGroup& group, NodeId node_id);
 
@@ -43,6 +44,9 @@ class GroupCatchUp {
   // Adds the segments with detached records on `source` to `detached_ids`.
   Task<Status> CopyFromSource(const ReplicaGroup& group, NodeId source,
                               absl::btree_set<SegmentId>& detached_ids);
+  // Skips a stripe that it cannot decode only if that is unreferenced, or its loss was accepted.
+  Task<Status> RebuildFragment(const ReplicaGroup& group, SegmentSummary stripe,
+                               Status& corruption);
 
   Runtime& runtime_;
   const NodeEpoch& node_epoch_;
@@ -52,6 +56,7 @@ class GroupCatchUp {
   // Each pool has its own limit, so that journal groups do not wait for the copy of file data.
   std::array<Semaphore, kPoolCount> permits_{
       Semaphore(kGroupConcurrency), Semaphore(kGroupConcurrency), Semaphore(kGroupConcurrency)};
+  Semaphore coded_permits_{kGroupConcurrency};
 };
 
 }  // namespace epochfs

@@ -16,7 +16,7 @@ void SetGroupVersion(pb::GroupVersion& message, GroupId group_id, uint64_t versi
 
 void GroupTracker::Start() {
   subscription_ = follower_.Subscribe([this](const MapChange& change) {
-    for (const GroupId group_id : change.group_ids) UpdateGroup(group_id);
+    for (const GroupId group_id : change.group_ids) UpdateStorageIds(group_id);
     std::erase_if(groups_, [](const auto& entry) {
       return entry.second.action == Action::kDelete && entry.second.is_finished;
     });
@@ -24,17 +24,22 @@ void GroupTracker::Start() {
   std::vector<GroupId> group_ids = follower_.map().ListGroupsOfNode(node_epoch_.node_id());
   for (const auto& [group_id, usage] : store_.usage().groups()) group_ids.push_back(group_id);
   std::ranges::copy(store_.detached_records().ListGroups(), std::back_inserter(group_ids));
-  for (const GroupId group_id : group_ids) UpdateGroup(group_id);
+  for (const GroupId group_id : group_ids) UpdateStorageIds(group_id);
 }
 
 void GroupTracker::FillReport(pb::StorageReport& report) const {
   for (const auto& [group_id, state] : groups_) {
-    if (state.action == Action::kCompare && state.comparison.is_incomplete) {
+    if (state.stray_code) {
+      pb::StrayFragments& stray = *report.add_stray_fragments();
+      stray.set_storage_id(ToInteger(group_id));
+      stray.set_data_count(state.stray_code->data_count);
+      stray.set_parity_count(state.stray_code->parity_count);
+    } else if (state.action == Action::kCompare && state.comparison.is_incomplete) {
       report.set_incomplete_group_count(report.incomplete_group_count() + 1);
     } else if (state.action == Action::kCatchUp && state.is_finished) {
       SetGroupVersion(*report.add_caught_up_groups(), group_id, state.version);
-    } else if (follower_.map().FindGroup(group_id)->is_retired &&
-               node_epoch_.IsTrustedMember(group_id) &&
+    } else if (node_epoch_.IsTrustedMember(group_id) &&
+               follower_.map().FindGroup(group_id)->is_retired &&
                node_epoch_.adopted_epoch() >= Epoch{state.version} &&
                !store_.usage().groups().contains(group_id)) {
       SetGroupVersion(*report.add_empty_groups(), group_id, state.version);
@@ -55,35 +60,60 @@ void GroupTracker::RequestComparison(GroupId group_id) {
   entry->second.comparison.requested.NotifyAll();
 }
 
-GroupTracker::Action GroupTracker::ChooseAction(const ReplicaGroup& group) const {
+GroupTracker::Action GroupTracker::ChooseAction(const ReplicaGroup* group, GroupId group_id) const {
   const NodeId node_id = node_epoch_.node_id();
   if (!node_epoch_.IsCurrentInstance()) return Action::kKeep;
-  if (group.HasTrustedMember(node_id)) return Action::kCompare;
-  if (group.HasMember(node_id)) return Action::kCatchUp;
-  return group.AreAllMembersTrusted() ? Action::kDelete : Action::kKeep;
+  if (group != nullptr && group->HasMemberAt(node_id, group_id))
+    return group->HasTrustedMember(node_id) ? Action::kCompare : Action::kCatchUp;
+  if (group != nullptr && group->AreAllMembersTrusted()) return Action::kDelete;
+  return MayHaveStrayFragments(group, group_id) ? Action::kFindStrays : Action::kKeep;
+}
+
+// Members that a restore has reinstated cannot catch up without the fragments' holders.
+bool GroupTracker::MayHaveStrayFragments(const ReplicaGroup* group, GroupId group_id) const {
+  const ClusterMap& map = follower_.map();
+  if (GetPool(group_id) != PoolId::kData || !store_.usage().groups().contains(group_id) ||
+      std::ranges::none_of(map.restores(), &pb::RestoreInfo::is_forced)) {
+    return false;
+  }
+  if (group == nullptr || !group->is_coded()) return group == nullptr;
+  const size_t index = GetFragmentIndex(group_id);
+  return group->former_node_ids[index] != node_epoch_.node_id() &&
+         (group->member_states[index] != MemberState::kIncomplete ||
+          map.CountReadableFragments(*group) < group->min_source_count());
+}
+
+void GroupTracker::UpdateStorageIds(GroupId group_id) {
+  UpdateGroup(group_id);
+  const ReplicaGroup* group = follower_.map().FindGroup(group_id);
+  if (GetFragmentIndex(group_id) != 0 || (group != nullptr && !group->is_coded())) return;
+  for (uint32_t index = 1; index < kMaxMemberCount; ++index)
+    UpdateGroup(GroupId{ToInteger(group_id) + (index * kGroupIdStride)});
 }
 
 void GroupTracker::UpdateGroup(GroupId group_id) {
   const ReplicaGroup* group = follower_.map().FindGroup(group_id);
-  if (group == nullptr || ChooseAction(*group) == Action::kCompare ||
-      ChooseAction(*group) == Action::kDelete) {
+  const Action action = ChooseAction(group, group_id);
+  if (group == nullptr || action == Action::kCompare || action == Action::kDelete) {
     store_.detached_records().DiscardGroup(group_id);
   }
-  if (group == nullptr) {
+  if (group == nullptr && action != Action::kFindStrays) {
     groups_.erase(group_id);
     return;
   }
-  if (!group->HasMember(node_epoch_.node_id()) && !groups_.contains(group_id) &&
-      !store_.usage().groups().contains(group_id)) {
+  if (group != nullptr && !group->HasMemberAt(node_epoch_.node_id(), group_id) &&
+      !groups_.contains(group_id) && !store_.usage().groups().contains(group_id)) {
     return;
   }
-  const Action action = ChooseAction(*group);
+  const uint64_t version = group != nullptr ? group->version : 0;
   GroupState& state = groups_[group_id];
-  if (state.action == action && state.version == group->version) return;
+  if (state.action == action && state.version == version) return;
   state.task.Cancel();
   state.action = action;
-  state.version = group->version;
+  state.version = version;
   state.is_finished = false;
+  state.stray_code.reset();
+  if (action == Action::kFindStrays) state.task.Spawn(FindStrayFragments(group_id, state));
   if (action == Action::kCatchUp) state.task.Spawn(CatchUpGroup(group_id, state));
   if (action == Action::kCompare)
     state.task.Spawn(comparer_.RunComparisons(group_id, state.comparison));
@@ -98,22 +128,39 @@ Task<> GroupTracker::CatchUpGroup(GroupId group_id, GroupState& state) {
 }
 
 Task<> GroupTracker::DeleteGroup(GroupId group_id, GroupState& state) {
-  while (!co_await TryDeleteGroup(group_id)) {
+  while (!co_await TryDeleteGroup(group_id, state)) {
     co_await follower_.runtime().Sleep(kDeletionRetryInterval);
   }
   state.is_finished = true;
   follower_.runtime().ReachTracePoint("storage.group_deleted");
 }
 
-Task<Status> GroupTracker::TryDeleteGroup(GroupId group_id) {
+Task<Status> GroupTracker::TryDeleteGroup(GroupId group_id, GroupState& state) {
   CO_RETURN_IF_ERROR(co_await node_epoch_.WaitForAdoption(
       follower_.epoch(), follower_.runtime().GetTime() + kDeletionRetryInterval));
+  CO_RETURN_IF_ERROR(co_await UpdateStrayCode(group_id, state));
+  if (state.stray_code)
+    co_return MakeError(ErrorCode::kBusy, "the member of group_id={} lacks fragments", group_id);
   SegmentCursor cursor(store_, group_id);
   while (true) {
     CO_ASSIGN_OR_RETURN(const std::vector<SegmentKey> keys, co_await cursor.ReadNextBatch());
     if (keys.empty()) co_return {};
     CO_RETURN_IF_ERROR(co_await store_.DeleteSegments(keys));
   }
+}
+
+Task<> GroupTracker::FindStrayFragments(GroupId group_id, GroupState& state) {
+  while (!co_await UpdateStrayCode(group_id, state) || state.stray_code) {
+    co_await follower_.runtime().Sleep(kDeletionRetryInterval);
+  }
+}
+
+Task<Status> GroupTracker::UpdateStrayCode(GroupId group_id, GroupState& state) {
+  CO_ASSIGN_OR_RETURN(state.stray_code, co_await stray_finder_.FindStrayCode(group_id));
+  if (!state.stray_code) co_return {};
+  follower_.runtime().ReachTracePoint("storage.stray_fragments_found");
+  heartbeats_.ScheduleHeartbeat();
+  co_return {};
 }
 
 }  // namespace epochfs

@@ -55,8 +55,9 @@ Task<Status> MemberComparer::CompareWithMember(const ReplicaGroup& group, NodeId
   Status corruption;
   ReplicaDifference difference;
   do {
-    CO_ASSIGN_OR_RETURN(difference,
-                        co_await copier_.ComparePage(group, source, difference.next_segment_id));
+    CO_ASSIGN_OR_RETURN(difference, co_await copier_.ComparePage(
+                                        group, GetStorageIdOfNode(group, node_epoch_.node_id()),
+                                        source, difference.next_segment_id));
     std::vector<SegmentSummary>& segments = difference.longer_segments;
     co_await DropUnreferencedSegments(group.group_id, segments);
     if (segments.empty()) continue;

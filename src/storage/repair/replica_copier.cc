@@ -2,37 +2,20 @@
 
 #include <algorithm>
 
-#include "base/metrics.h"
+#include "storage/coding/fragment_rebuild.h"
 
 namespace epochfs {
 namespace {
 
-constexpr Duration kFetchTimeout = 15s;
 constexpr size_t kMaxLocalOnlyCount = 200'000;
-
-const Counter kCopiedBytes("epochfs_storage_copied_bytes_total",
-                           "Payload bytes copied from other nodes by catch-up and repair.");
-
-Result<std::vector<Record>> ParseRecords(const pb::QuerySegmentResponse& response, Bytes payload,
-                                         uint64_t group_version) {
-  std::vector<Record> records;
-  for (const pb::RecordInfo& info : response.records()) {
-    ASSIGN_OR_RETURN(records.emplace_back(),
-                     ValidateRecord({.segment_offset = info.segment_offset(),
-                                     .group_version = group_version,
-                                     .metadata = info.header().SerializeAsString(),
-                                     .payload = payload.Slice(0, info.length())},
-                                    info.checksum()));
-    payload = payload.Slice(records.back().payload.size());
-  }
-  return records;
-}
 
 }  // namespace
 
-Task<Result<ReplicaDifference>> ReplicaCopier::ComparePage(const ReplicaGroup& group, NodeId source,
+Task<Result<ReplicaDifference>> ReplicaCopier::ComparePage(const ReplicaGroup& group,
+                                                           GroupId local_id, NodeId source,
                                                            SegmentId start_id) {
-  CO_ASSIGN_OR_RETURN(RemotePage remote, co_await ListRemoteSegments(group, source, start_id));
+  CO_ASSIGN_OR_RETURN(RemotePage remote,
+                      co_await ListRemoteSegments(group, local_id, source, start_id));
   const auto is_in_remote_page = [&](SegmentId id) {
     return remote.next_segment_id == SegmentId{} ||
            SegmentKey{group.group_id, id} < SegmentKey{group.group_id, remote.next_segment_id};
@@ -44,14 +27,14 @@ Task<Result<ReplicaDifference>> ReplicaCopier::ComparePage(const ReplicaGroup& g
   SegmentPage page{.next_segment_id = start_id};
   do {
     CO_ASSIGN_OR_RETURN(
-        page, co_await store_.ListSegments(group.group_id, page.next_segment_id, remote.digests));
+        page, co_await store_.ListSegments(local_id, page.next_segment_id, remote.digests));
     for (const SegmentSummary& local : page.segments) {
       const auto match = remote.segments.find(local.segment_id);
       if (match != remote.segments.end()) {
         if (match->second.length <= local.length) remote.segments.erase(match);
       } else if (is_in_remote_page(local.segment_id) &&
                  difference.local_only_segments.size() < kMaxLocalOnlyCount) {
-        difference.local_only_segments.push_back({group.group_id, local.segment_id});
+        difference.local_only_segments.push_back({local_id, local.segment_id});
       }
     }
   } while (page.next_segment_id != SegmentId{} && is_in_remote_page(page.next_segment_id));
@@ -62,15 +45,19 @@ Task<Result<ReplicaDifference>> ReplicaCopier::ComparePage(const ReplicaGroup& g
 }
 
 Task<Result<ReplicaCopier::RemotePage>> ReplicaCopier::ListRemoteSegments(const ReplicaGroup& group,
+                                                                          GroupId local_id,
                                                                           NodeId source,
                                                                           SegmentId start_id) {
-  CO_ASSIGN_OR_RETURN(const Address address, GetAddress(source));
+  CO_ASSIGN_OR_RETURN(const Address address, GetNodeAddress(node_epoch_.map(), source));
   pb::ListSegmentsRequest request;
-  request.set_group_id(ToInteger(group.group_id));
+  // After a forced restore, the former member at the local index may be a member at another.
+  const bool is_predecessor =
+      group.is_coded() && group.former_node_ids[GetFragmentIndex(local_id)] == source;
+  request.set_group_id(ToInteger(is_predecessor ? local_id : GetStorageIdOfNode(group, source)));
   request.set_node_id(ToInteger(source));
   request.set_group_version(group.version);
   request.set_start_segment_id(ToInteger(start_id));
-  const BucketDigests& digests = store_.usage().GetGroupUsage(group.group_id).bucket_digests;
+  const BucketDigests& digests = store_.usage().GetGroupUsage(local_id).bucket_digests;
   request.mutable_bucket_digests()->Add(digests.begin(), digests.end());
   CO_ASSIGN_OR_RETURN(const auto response, co_await rpc_.Call(kListSegments, address, request));
   RemotePage page{.next_segment_id = SegmentId{response.next_segment_id()}};
@@ -88,16 +75,23 @@ Task<Result<ReplicaCopier::RemotePage>> ReplicaCopier::ListRemoteSegments(const 
 
 Task<Status> ReplicaCopier::CopySegment(const ReplicaGroup& group, SegmentSummary target,
                                         NodeId source, pb::SpaceClass space_class) {
-  const SegmentKey key{group.group_id, target.segment_id};
+  const SegmentKey key{GetStorageIdOfNode(group, node_epoch_.node_id()), target.segment_id};
   CO_ASSIGN_OR_RETURN(const SegmentPtr segment, co_await store_.LoadSegment(key));
   const uint32_t deletion_count = segment->deletion_count();
   while (segment->length() < target.length && segment->deletion_count() == deletion_count) {
-    const RecordQuery query{group, target.segment_id, target.group_version, segment->length(),
+    const RecordQuery query{group,
+                            key.group_id,
+                            target.segment_id,
+                            target.group_version,
+                            segment->length(),
                             kMaxSegmentRecordCount};
-    const Semaphore::Permit permit =
-        co_await buffer_.Acquire(std::min(target.length - query.offset, kMaxReadSize));
-    Result<std::vector<Record>> fetched = co_await FetchRecords(source, query);
-    if (HasErrorCode(fetched, ErrorCode::kCorrupt))
+    const uint64_t remaining_bytes = target.length - query.offset;
+    const Semaphore::Permit permit = co_await buffer_.Acquire(
+        group.is_coded() ? (group.code.data_count + 1) * std::min(remaining_bytes, kMaxRecordSize)
+                         : std::min(remaining_bytes, kMaxReadSize));
+    Result<std::vector<Record>> fetched;
+    if (!group.is_coded()) fetched = co_await FetchRecords(rpc_, node_epoch_.map(), source, query);
+    if (group.is_coded() || HasErrorCode(fetched, ErrorCode::kCorrupt))
       fetched = co_await FetchRecordFromAnyMember(query);
     CO_ASSIGN_OR_RETURN(const std::vector<Record> records, std::move(fetched));
     if (records.empty()) break;  // The process that listed the segment has deleted it.
@@ -115,6 +109,7 @@ Task<Status> ReplicaCopier::CopyDetachedRecords(const ReplicaGroup& group, Segme
   // The record at offset 0 is never detached, so CopySegment has copied it if any node has it.
   while (segment->length() > 0 && segment->deletion_count() == deletion_count) {
     const RecordQuery query{.group = group,
+                            .storage_id = group.group_id,
                             .segment_id = segment_id,
                             .registered_version = segment->group_version(),
                             .offset = segment->length(),
@@ -125,7 +120,8 @@ Task<Status> ReplicaCopier::CopyDetachedRecords(const ReplicaGroup& group, Segme
     Status failure;
     for (const NodeId source : sources) {
       if (!records.empty()) break;
-      if (Result<std::vector<Record>> fetched = co_await FetchRecords(source, query)) {
+      if (Result<std::vector<Record>> fetched =
+              co_await FetchRecords(rpc_, node_epoch_.map(), source, query)) {
         records = *std::move(fetched);
       } else if (fetched.error().code != ErrorCode::kCorrupt) {  // CopySegment reports damage.
         failure = std::unexpected(fetched.error());
@@ -160,6 +156,7 @@ Task<Status> ReplicaCopier::RepairRecord(Segment& segment, uint64_t offset) {
   CO_ASSIGN_OR_RETURN(
       const std::vector<Record> records,
       co_await FetchRecordFromAnyMember({.group = *group,
+                                         .storage_id = segment.key().group_id,
                                          .segment_id = segment.key().segment_id,
                                          .registered_version = segment.group_version(),
                                          .offset = offset}));
@@ -169,42 +166,21 @@ Task<Status> ReplicaCopier::RepairRecord(Segment& segment, uint64_t offset) {
   co_return co_await WaitForCommit(commit);
 }
 
-Result<Address> ReplicaCopier::GetAddress(NodeId node_id) const {
-  const pb::NodeInfo* node = node_epoch_.map().FindNode(node_id);
-  if (node != nullptr && node->is_up()) return node->address();
-  return MakeError(ErrorCode::kUnavailable, "node_id={} is down", node_id);
-}
-
-Task<Result<std::vector<Record>>> ReplicaCopier::FetchRecords(NodeId source, RecordQuery query) {
-  CO_ASSIGN_OR_RETURN(const Address address, GetAddress(source));
-  pb::QuerySegmentRequest request;
-  request.set_segment_id(ToInteger(query.segment_id));
-  request.set_group_id(ToInteger(query.group.group_id));
-  request.set_node_id(ToInteger(source));
-  request.set_group_version(query.group.version);
-  request.set_start_offset(query.offset);
-  request.set_max_record_count(query.max_count);
-  request.set_should_include_payload(true);
-  request.set_should_include_detached(query.should_include_detached);
-  Bytes payload;
-  CO_ASSIGN_OR_RETURN(
-      const pb::QuerySegmentResponse response,
-      co_await rpc_.Call(
-          kQuerySegment, address, request,
-          {.timeout = kFetchTimeout, .lane = Lane::kData, .response_payload = &payload}));
-  kCopiedBytes.Increment(static_cast<double>(payload.size()));
-  co_return ParseRecords(response, std::move(payload), query.registered_version);
-}
-
 Task<Result<std::vector<Record>>> ReplicaCopier::FetchRecordFromAnyMember(RecordQuery query) {
   query.max_count = 1;
   query.should_include_detached = true;
+  if (query.group.is_coded()) {
+    CO_ASSIGN_OR_RETURN(Record record,
+                        co_await RebuildFragmentRecord(rpc_, node_epoch_, std::move(query)));
+    co_return std::vector{std::move(record)};
+  }
   ErrorCode code = ErrorCode::kCorrupt;
   std::vector<NodeId> sources(query.group.node_ids.begin(), query.group.node_ids.end());
   std::ranges::copy(query.group.former_node_ids, std::back_inserter(sources));
   std::erase(sources, node_epoch_.node_id());
   for (const NodeId source : sources) {
-    Result<std::vector<Record>> records = co_await FetchRecords(source, query);
+    Result<std::vector<Record>> records =
+        co_await FetchRecords(rpc_, node_epoch_.map(), source, query);
     if (records && !records->empty()) co_return records;
     if (records && query.group.HasIntactMember(source)) code = ErrorCode::kNotFound;
   }

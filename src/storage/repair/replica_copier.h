@@ -4,6 +4,7 @@
 
 #include "rpc/rpc_client.h"
 #include "storage/node_epoch.h"
+#include "storage/repair/record_fetch.h"
 #include "storage/store/local_store.h"
 
 namespace epochfs {
@@ -28,12 +29,13 @@ class ReplicaCopier {
 
   // Compares the segments of the versions before group.version, once `source` has adopted that
   // version, so that no writer can extend them any more. Lists only the buckets that differ.
-  // `start_id` is 0 for the first page.
-  Task<Result<ReplicaDifference>> ComparePage(const ReplicaGroup& group, NodeId source,
-                                              SegmentId start_id);
+  // `local_id` is the storage id of the local segments. `start_id` is 0 for the first page.
+  Task<Result<ReplicaDifference>> ComparePage(const ReplicaGroup& group, GroupId local_id,
+                                              NodeId source, SegmentId start_id);
   // Extends the local segment to target.length, unless `source` has deleted it meanwhile. If a
   // record is damaged at `source` and no other node supplies it, fails with kNotFound if the third
   // member has an intact disk and lacks that record, and otherwise with kCorrupt.
+  // In a coded group, `source` is not used: see RebuildFragmentRecord.
   Task<Status> CopySegment(const ReplicaGroup& group, SegmentSummary target, NodeId source,
                            pb::SpaceClass space_class);
   // Extends the local segment for as long as this node or one of `sources` has the next record,
@@ -47,16 +49,6 @@ class ReplicaCopier {
   Task<Status> RepairRecord(Segment& segment, uint64_t offset);
 
  private:
-  // The records of a segment from `offset` on.
-  struct RecordQuery {
-    ReplicaGroup group;
-    SegmentId segment_id;
-    uint64_t registered_version;  // The group's version when the segment was registered.
-    uint64_t offset;
-    uint32_t max_count;
-    bool should_include_detached = false;
-  };
-
   struct RemotePage {
     absl::btree_map<SegmentId, SegmentSummary> segments;
     BucketDigests digests{};
@@ -67,10 +59,8 @@ class ReplicaCopier {
   // Returns once `records` are synced. Skips them if the segment's deletion count has changed.
   Task<Status> AppendRecords(Segment& segment, uint32_t deletion_count,
                              std::span<const Record> records, pb::SpaceClass space_class);
-  Task<Result<RemotePage>> ListRemoteSegments(const ReplicaGroup& group, NodeId source,
-                                              SegmentId start_id);
-  Result<Address> GetAddress(NodeId node_id) const;
-  Task<Result<std::vector<Record>>> FetchRecords(NodeId source, RecordQuery query);
+  Task<Result<RemotePage>> ListRemoteSegments(const ReplicaGroup& group, GroupId local_id,
+                                              NodeId source, SegmentId start_id);
   // Returns exactly one record, because each member may have damage in a different one.
   Task<Result<std::vector<Record>>> FetchRecordFromAnyMember(RecordQuery query);
 

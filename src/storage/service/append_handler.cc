@@ -2,6 +2,7 @@
 
 #include "base/metrics.h"
 #include "map/segment_grant.h"
+#include "storage/coding/fragment_record.h"
 
 namespace epochfs {
 namespace {
@@ -90,6 +91,7 @@ Task<Result<pb::AppendResponse>> AppendHandler::Append(CallContext& context,
                         "cannot write segment_id={}: {}", segment_id, status.error().message);
   }
   if (admission->is_duplicate) CO_RETURN_IF_ERROR(co_await CheckDuplicate(request, payload_size));
+  if (request.header().has_fragment()) runtime_.ReachTracePoint("coding.fragment_synced");
   if (context.role == Role::kClient) repair_throttle_.RecordClientWrite();
   if (payload_size > kMaxSmallTransferSize) last_bulk_sync_time_ = runtime_.GetTime();
   heartbeats_.AddWrittenBytes(payload_size);
@@ -196,7 +198,7 @@ Status AppendHandler::CheckFence(InstanceId writer, const pb::AppendRequest& req
   const GroupId group_id{request.grant().group_id()};
   const NodeId node_id{request.node_id()};
   RETURN_IF_ERROR(node_epoch_.CheckRecipient(node_id, group_id, request.grant().group_version()));
-  if (!map.FindGroup(group_id)->HasMember(node_id)) {
+  if (!map.FindGroup(group_id)->HasMemberAt(node_id, group_id)) {
     return MakeError(ErrorCode::kVersionMismatch, "node_id={} is not in group_id={} at epoch={}",
                      node_id, group_id, map.epoch());
   }
@@ -217,10 +219,17 @@ Result<AppendHandler::Admission> AppendHandler::TryAdmit(InstanceId writer,
     return MakeError(ErrorCode::kNoSpace, "pool={} is full at epoch={}", GetPoolName(pool_id),
                      map.epoch());
   }
+  const ReplicaGroup& group = *map.FindGroup(segment.key().group_id);
+  if (group.is_coded()) {
+    RETURN_IF_ERROR(CheckFragmentRecord(group.code, segment.key().group_id,
+                                        request.header().fragment(), record.checksum()));
+  }
+  // Fragments are cold, and no client waits for them.
+  const LogKind log = group.is_coded()
+                          ? LogKind::kBackground
+                          : ChooseLog(pool_id, request.is_bulk(), segment, record.payload.size());
   const bool is_duplicate = record.segment_offset < segment.admitted_length();
-  ASSIGN_OR_RETURN(CommitPtr commit, store_.Append(segment, record, request.space_class(),
-                                                   ChooseLog(pool_id, request.is_bulk(), segment,
-                                                             record.payload.size())));
+  ASSIGN_OR_RETURN(CommitPtr commit, store_.Append(segment, record, request.space_class(), log));
   return Admission{std::move(commit), node_epoch_.AdmitAppend(), is_duplicate};
 }
 

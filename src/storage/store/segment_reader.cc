@@ -85,6 +85,7 @@ Task<pb::VerifySegmentsResponse::Replica> SegmentReader::VerifySegment(const Seg
     if (record.segment_offset >= std::min(min_length, replica.length())) return;
     replica.set_content_checksum(
         ComputeCrc32c(std::to_string(record.checksum()), replica.content_checksum()));
+    replica.set_header_checksum(ComputeCrc32c(record.metadata, replica.header_checksum()));
   };
   replica.set_is_corrupt(!(co_await FindDamagedRecords(segment, add_checksum)).empty());
   if (segment.deletion_count() != deletion_count) replica.Clear();

@@ -8,8 +8,8 @@ namespace epochfs {
 
 // Served by a trusted member of the source's group. Encodes the first `length` bytes of the source,
 // and succeeds once every member of the granted group has synced its fragment at the granted
-// version. Fails with kCorrupt if the confirming node has other content. After a failure, the
-// caller must delete the stripe and never use its id again.
+// version. Fails with kCorrupt if another member of that group has other content. After a failure,
+// the caller must delete the stripe and never use its id again.
 inline constexpr Method<pb::EncodeSegmentRequest, pb::EncodeSegmentResponse> kEncodeSegment{
     {220, "EncodeSegment", Role::kServer}};
 

@@ -1,6 +1,8 @@
 // The size and balance of the map over many repaired outages. Runs only the placement logic.
 #include <gtest/gtest.h>
 
+#include "map/server/coding_policy.h"
+#include "map/server/placement/coded_group_creation.h"
 #include "map/server/placement/group_creation.h"
 #include "map/server/placement/group_repair.h"
 #include "map/server/placement/group_targets.h"
@@ -18,6 +20,7 @@ constexpr int kMaxRoundCount = 200;
 class PlacementModel {
  public:
   PlacementModel(int node_count, int domain_count) : domain_count_(domain_count) {
+    editor_.SetFeatureLevel(kHighestFeatureLevel);
     AddNodes(node_count);
   }
 
@@ -41,16 +44,28 @@ class PlacementModel {
     PlaceGroups();
   }
 
-  // Raises the mean utilization by about `fraction`, in the writable groups.
+  void EnableCoding() {
+    pb::SetPoolCodingRequest request;
+    request.set_is_enabled(true);
+    ASSERT_OK(SetCodingPolicy(editor_, request));
+    PlaceGroups();
+  }
+
+  // Raises the mean utilization by about `fraction`, in the writable groups, or the coded ones if
+  // any exist.
   void WriteData(double fraction) {
     std::vector<GroupId> group_ids;
-    for (const ReplicaGroup& group : map().groups(PoolId::kData)) {
-      if (map().IsGroupWritable(group)) group_ids.push_back(group.group_id);
+    size_t member_count = 0;
+    for (const ReplicaGroup& group :
+         map().coded_groups().empty() ? map().groups(PoolId::kData) : map().coded_groups()) {
+      if (!map().IsGroupWritable(group)) continue;
+      group_ids.push_back(group.group_id);
+      member_count += group.member_count();
     }
     ASSERT_FALSE(group_ids.empty());
     const auto mean_bytes =
         static_cast<uint64_t>(fraction * kQuotaBytes * static_cast<double>(map().nodes().size())) /
-        (kReplicaCount * group_ids.size());
+        member_count;
     for (const GroupId group_id : group_ids)
       group_bytes_[group_id] += mean_bytes / 2 + runtime_.GetRandom(mean_bytes);
     for (const auto& [node_id, node] : map().nodes()) stale_report_ids_.insert(node_id);
@@ -88,6 +103,12 @@ class PlacementModel {
         RepairGroups(runtime_, editor_, pool_id, eligible_nodes);
         CreateAndRetireGroups(runtime_, editor_, pool_id, eligible_nodes);
       }
+      if (!map().pool(PoolId::kData).has_coding()) continue;
+      const NodeList eligible_nodes = ListEligibleNodes(map(), PoolId::kData);
+      RepairCodedGroups(runtime_, editor_, eligible_nodes, usage_, {});
+      for (size_t count = SIZE_MAX;
+           std::exchange(count, map().coded_groups().size()) != map().coded_groups().size();)
+        CreateAndRetireCodedGroups(runtime_, editor_, eligible_nodes);
     } while (FinishCopies());
   }
 
@@ -109,7 +130,7 @@ class PlacementModel {
 
   void ExpectDistinctFailureDomains() const {
     map().ForEachGroup([&](const ReplicaGroup& group) {
-      for (size_t index = 0; index < kReplicaCount; ++index)
+      for (size_t index = 0; index < group.member_count(); ++index)
         EXPECT_FALSE(SharesFailureDomain(map(), group, index));
     });
   }
@@ -122,7 +143,7 @@ class PlacementModel {
       if (current.AreAllMembersTrusted()) return;
       has_copied = true;
       ReplicaGroup group = current;
-      for (size_t index = 0; index < kReplicaCount; ++index) {
+      for (size_t index = 0; index < group.member_count(); ++index) {
         if (current.member_states[index] == MemberState::kTrusted) continue;
         TrustMember(group, index);
         if (GetPool(group.group_id) != PoolId::kData) continue;
@@ -141,12 +162,18 @@ class PlacementModel {
     for (const NodeId node_id : std::exchange(stale_report_ids_, {}))
       reports[node_id].add_pool_bytes(0);
     if (reports.empty()) return;
-    for (const ReplicaGroup& group : map().groups(PoolId::kData)) {
-      for (const NodeId node_id : group.node_ids) {
-        const auto entry = reports.find(node_id);
+    std::vector<const ReplicaGroup*> groups;
+    for (const auto& list : {map().groups(PoolId::kData), map().coded_groups()}) {
+      for (const ReplicaGroup& group : list) groups.push_back(&group);
+    }
+    if (!map().coded_groups().empty()) std::ranges::sort(groups, {}, &ReplicaGroup::group_id);
+    for (const ReplicaGroup* listed : groups) {
+      const ReplicaGroup& group = *listed;
+      for (size_t index = 0; index < group.member_count(); ++index) {
+        const auto entry = reports.find(group.node_ids[index]);
         if (entry == reports.end()) continue;
         pb::StorageReport& report = entry->second;
-        report.add_group_ids(ToInteger(group.group_id));
+        report.add_group_ids(ToInteger(group.GetStorageId(index)));
         report.add_group_bytes(group_bytes_[group.group_id]);
         report.set_pool_bytes(0, report.pool_bytes(0) + group_bytes_[group.group_id]);
       }
@@ -213,6 +240,40 @@ TEST(MapGrowthTest, YearOfDailyFailuresAtSixHundredNodes) {
   EXPECT_LE(max_utilization - min_utilization, 0.2);
   // The repair copies a failed node's bytes once, and its return at most once more.
   EXPECT_LE(copy_ratio, 2.1);
+}
+
+TEST(MapGrowthTest, CodeLeavesOneDomainOfTheLargestQuota) {
+  const auto choose_width = [](int node_count, int domain_count) {
+    return ChooseStripeCode(PlacementModel(node_count, domain_count).map())
+        .value_or(StripeCode())
+        .fragment_count();
+  };
+  for (const auto& [count, expected_width] :
+       {std::pair{5, 0}, {6, 5}, {7, 6}, {9, 6}, {10, 9}, {15, 9}, {16, 15}})
+    EXPECT_EQ(choose_width(count, count), expected_width) << "node_count=" << count;
+  EXPECT_EQ(choose_width(26, 16), 9);  // Ten racks of two nodes, and six single nodes.
+}
+
+TEST(MapGrowthTest, CodedGroupsStayBoundedAndFillNewNodes) {
+  for (const int domain_count : {20, 600}) {
+    SCOPED_TRACE(fmt::format("domain_count={}", domain_count));
+    PlacementModel model(6, domain_count);
+    model.EnableCoding();
+    for (const int node_count : {8, 12, 20, 60, 200, 600}) {
+      model.WriteData(0.5 - GetUtilizationRange(model).second);
+      model.AddNodes(node_count - static_cast<int>(model.map().nodes().size()));
+      ASSERT_NO_FATAL_FAILURE(model.Rebalance());
+      const auto [min_utilization, max_utilization] = GetUtilizationRange(model);
+      EXPECT_LE(max_utilization - min_utilization, 0.07) << "node_count=" << node_count;
+    }
+    const std::span<const ReplicaGroup> groups = model.map().coded_groups();
+    EXPECT_EQ(std::ranges::count(groups, false, &ReplicaGroup::is_retired), 2560);
+    EXPECT_LE(groups.size(), 2560 + 256);
+    model.ExpectDistinctFailureDomains();
+    ASSERT_OK_AND_ASSIGN(const ClusterMap copy,
+                         ClusterMap::ParseSnapshot(model.map().SerializeSnapshot()));
+    EXPECT_TRUE(std::ranges::equal(copy.coded_groups(), groups));
+  }
 }
 
 TEST(MapGrowthTest, SmallClustersReachAPlateauAndKeepGroupsOnEveryNode) {

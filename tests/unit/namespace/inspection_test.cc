@@ -58,7 +58,9 @@ class InspectionTest : public testing::Test, public NamespaceFixture {
     });
     simulator().RunFor(1s);
   }
-  PathInfo GetFileInfo() { return simulator().Run(GetPathInfo(DrawClient(), "b/file")).value(); }
+  PathInfo GetFileInfo() {
+    return simulator().Run(GetPathInfo(DrawClient(), rpc(), "b/file")).value();
+  }
   SimulatedProcess& GetReplicaHolder() {
     return *simulator().FindProcess(GetFileInfo().extents.at(0).node_names.at(2));
   }
@@ -86,7 +88,8 @@ TEST_F(InspectionTest, InfoNamesTheNodesThatHoldEachExtent) {
     if (node->disk().CorruptPattern(kContent) > 0) holder_names.push_back(node->name());
   }
   EXPECT_THAT(info.extents[0].node_names, testing::UnorderedElementsAreArray(holder_names));
-  EXPECT_ERROR(simulator().Run(GetPathInfo(DrawClient(), "b/missing")), ErrorCode::kNotFound);
+  EXPECT_ERROR(simulator().Run(GetPathInfo(DrawClient(), rpc(), "b/missing")),
+               ErrorCode::kNotFound);
 }
 
 TEST_F(InspectionTest, FsckAcceptsAnIntactFileSystemWithAnOpenUnlinkedFile) {

@@ -1,6 +1,9 @@
 #pragma once
 
+#include <absl/container/btree_set.h>
+
 #include "map/server/placement/placement_rules.h"
+#include "map/server/usage_tracker.h"
 #include "runtime/runtime.h"
 
 namespace epochfs {
@@ -11,5 +14,12 @@ namespace epochfs {
 // is trusted and up.
 void RepairGroups(Runtime& runtime, MapEditor& editor, PoolId pool_id,
                   const NodeList& eligible_nodes);
+
+// The same for the coded groups, which need as many sources as they have data fragments.
+// A decode reads that many times the member's bytes. So a group that lacks only one member waits
+// until it is among `overdue_node_ids`, and a node with an empty disk keeps only
+// kMaxIncomingGroupCount of its groups.
+void RepairCodedGroups(Runtime& runtime, MapEditor& editor, const NodeList& eligible_nodes,
+                       const UsageTracker& usage, const absl::btree_set<NodeId>& overdue_node_ids);
 
 }  // namespace epochfs

@@ -32,6 +32,10 @@ absl::flat_hash_map<NodeId, GroupLoad> ComputeGroupTargets(PoolId pool_id, const
   return loads;
 }
 
+size_t GetCodedGroupTarget(size_t node_count, StripeCode code) {
+  return static_cast<size_t>(GetTotalTarget(PoolId::kData, node_count)) / code.fragment_count();
+}
+
 size_t GetGroupLimit(const ClusterMap& map, PoolId pool_id) {
   const size_t node_count = map.nodes().size();
   const double member_count = std::max(GetTotalTarget(pool_id, node_count),

@@ -22,4 +22,7 @@ absl::flat_hash_map<NodeId, GroupLoad> ComputeGroupTargets(PoolId pool_id, const
 // that have too few, instead of creating more. It depends only on the count of nodes.
 size_t GetGroupLimit(const ClusterMap& map, PoolId pool_id);
 
+// The number of active coded groups for `node_count` nodes.
+size_t GetCodedGroupTarget(size_t node_count, StripeCode code);
+
 }  // namespace epochfs

@@ -45,7 +45,7 @@ bool CanReplaceMember(const ClusterMap& map, const ReplicaGroup& group, size_t i
                       const pb::NodeInfo& node) {
   const NodeId node_id{node.node_id()};
   if (group.HasMember(node_id)) return false;
-  for (size_t other = 0; other < kReplicaCount; ++other) {
+  for (size_t other = 0; other < group.member_count(); ++other) {
     if (other == index) continue;
     if (group.former_node_ids[other] == node_id ||
         map.FindNode(group.node_ids[other])->failure_domain() == node.failure_domain()) {

@@ -29,7 +29,8 @@ bool AreRunningNodesFull(const ClusterMap& map);
 // True if the data pool has no writable group and is not full, so that writes wait.
 bool AreFileWritesBlocked(Runtime& runtime, const ClusterMap& map);
 
-// True if the group would have three failure domains with `node` as a new member at `index`.
+// True if the group would have no two members in one failure domain with `node` as a new member at
+// `index`.
 bool CanReplaceMember(const ClusterMap& map, const ReplicaGroup& group, size_t index,
                       const pb::NodeInfo& node);
 

@@ -11,6 +11,8 @@ namespace epochfs {
 namespace {
 
 constexpr double kMinUtilizationGap = 0.2;
+// Coded data is cold, so no deletion or new write narrows a gap.
+constexpr double kMinCodedUtilizationGap = 0.05;
 // A node gets groups while its count, relative to its target, is below this fraction of the mean.
 constexpr double kMinRelativeLoad = 0.9;
 // Bounds the time of a round: a node for which no move exists costs a scan of the pool.
@@ -38,14 +40,9 @@ class PoolBalancer {
                         .load = loads.at(node_id)});
       nodes_.back().groups.reserve(static_cast<size_t>(2 * nodes_.back().load.target));
     }
-    for (const ReplicaGroup& group : editor.map().groups(pool_id)) {
-      for (const NodeId node_id : group.node_ids) {
-        const auto index = indexes_.find(node_id);
-        if (index == indexes_.end()) continue;
-        nodes_[index->second].groups.push_back(&group);
-        if (!group.is_retired) ++nodes_[index->second].load.group_count;
-      }
-    }
+    for (const ReplicaGroup& group : editor.map().groups(pool_id)) AddGroup(group);
+    if (pool_id != PoolId::kData) return;
+    for (const ReplicaGroup& group : editor.map().coded_groups()) AddGroup(group);
   }
 
   // Returns whether it has moved a group.
@@ -56,9 +53,11 @@ class PoolBalancer {
     for (size_t index = 0; index < nodes.size() / 2; ++index) {
       Node& source = *nodes[nodes.size() - 1 - index];
       Node& destination = *nodes[index];
-      if (source.GetUtilization() - destination.GetUtilization() <= kMinUtilizationGap) break;
+      const double gap = source.GetUtilization() - destination.GetUtilization();
+      if (gap <= kMinCodedUtilizationGap) break;
       const ReplicaGroup* group = ChooseGroup(source, destination, [&](const auto& candidate) {
-        return GetGroupBytes(source, candidate) > 0;
+        return (candidate.is_coded() || gap > kMinUtilizationGap) &&
+               GetGroupBytes(source, candidate) > 0;
       });
       if (group == nullptr) continue;
       MoveGroup(*group, source, destination);
@@ -98,12 +97,19 @@ class PoolBalancer {
     }
   };
 
+  void AddGroup(const ReplicaGroup& group) {
+    for (const NodeId node_id : group.node_ids) {
+      const auto index = indexes_.find(node_id);
+      if (index == indexes_.end()) continue;
+      nodes_[index->second].groups.push_back(&group);
+      if (!group.is_retired && !group.is_coded()) ++nodes_[index->second].load.group_count;
+    }
+  }
+
+  // Requires that `node` is a member.
   double GetGroupBytes(const Node& node, const ReplicaGroup& group) const {
-    const pb::StorageReport& report = usage_.GetReport(node.node_id);
-    const auto index =
-        static_cast<int>(std::ranges::find(report.group_ids(), ToInteger(group.group_id)) -
-                         report.group_ids().begin());
-    return index < report.group_bytes_size() ? static_cast<double>(report.group_bytes(index)) : 0;
+    const GroupId storage_id = group.GetStorageId(group.FindMemberIndex(node.node_id).value_or(0));
+    return static_cast<double>(usage_.GetStoredBytes(node.node_id, storage_id));
   }
 
   std::vector<Node*> SortNodes(absl::FunctionRef<double(const Node&)> get_key) {
@@ -125,7 +131,8 @@ class PoolBalancer {
       if (source->is_source || source->load.GetRatio() <= destination.load.GetRatio()) continue;
       const bool has_surplus = source->load.GetRatio(-1) >= destination.load.GetRatio(1);
       const ReplicaGroup* chosen = ChooseGroup(*source, destination, [&](const auto& group) {
-        return (group.is_retired ? std::ranges::all_of(group.node_ids, is_in_pool) : has_surplus) &&
+        return !group.is_coded() &&
+               (group.is_retired ? std::ranges::all_of(group.node_ids, is_in_pool) : has_surplus) &&
                !WouldBeDuplicate(group, *source, destination);
       });
       if (chosen == nullptr) continue;
@@ -145,7 +152,8 @@ class PoolBalancer {
     GroupMembers node_ids = group.node_ids;
     std::ranges::replace(node_ids, source.node_id, destination.node_id);
     return std::ranges::any_of(destination.groups, [&](const ReplicaGroup* other) {
-      return !other->is_retired && other->CountMembersIn(node_ids) == kReplicaCount;
+      return !other->is_retired && !other->is_coded() &&
+             other->CountMembersIn(node_ids) == kReplicaCount;
     });
   }
 
@@ -192,10 +200,12 @@ bool IsPoolDegraded(const ClusterMap& map, PoolId pool_id) {
   for (const auto& [node_id, node] : map.nodes()) {
     if (!node.is_up()) down_ids.insert(node_id);
   }
-  return std::ranges::any_of(map.groups(pool_id), [&](const ReplicaGroup& group) {
+  const auto is_degraded = [&](const ReplicaGroup& group) {
     return !group.AreAllMembersTrusted() ||
            std::ranges::any_of(group.node_ids, [&](NodeId id) { return down_ids.contains(id); });
-  });
+  };
+  return std::ranges::any_of(map.groups(pool_id), is_degraded) ||
+         (pool_id == PoolId::kData && std::ranges::any_of(map.coded_groups(), is_degraded));
 }
 
 }  // namespace

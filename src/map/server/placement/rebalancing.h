@@ -10,7 +10,8 @@ namespace epochfs {
 // and a round ends before the next starts.
 //
 // By bytes: pairs the most utilized nodes with the least utilized, and moves one data group within
-// each pair whose utilization differs by more than a fifth of the quota.
+// each pair whose utilization differs by more than a fifth of the quota, or one coded group from
+// a twentieth on.
 // By count: in a pool at its GetGroupLimit, moves groups to the nodes that have too few.
 //
 // No move makes its destination more utilized than its source, so neither kind undoes the other.

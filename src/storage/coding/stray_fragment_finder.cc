@@ -1,0 +1,61 @@
+#include "storage/coding/stray_fragment_finder.h"
+
+#include "storage/store/segment_cursor.h"
+
+namespace epochfs {
+
+Task<Result<std::optional<StripeCode>>> StrayFragmentFinder::FindStrayCode(GroupId storage_id) {
+  const ReplicaGroup* group = node_epoch_.map().FindGroup(storage_id);
+  if (group != nullptr && !group->is_coded()) co_return std::nullopt;
+  if (group != nullptr && group->AreAllMembersTrusted()) {
+    const StripeCode code = group->code;
+    CO_ASSIGN_OR_RETURN(const bool is_missing, co_await IsAnyMissingOnMember(*group, storage_id));
+    co_return is_missing ? std::optional(code) : std::nullopt;
+  }
+  SegmentCursor cursor(store_, storage_id);
+  while (true) {
+    CO_ASSIGN_OR_RETURN(std::vector<SegmentKey> keys, co_await cursor.ReadNextBatch());
+    if (keys.empty()) co_return std::nullopt;
+    CO_ASSIGN_OR_RETURN(const std::optional<StripeCode> code, co_await ReadCode(keys.front()));
+    if (!code) co_return std::nullopt;
+    CO_ASSIGN_OR_RETURN(const bool is_referenced, co_await IsAnyReferenced(std::move(keys)));
+    if (is_referenced) co_return code;
+  }
+}
+
+Task<Result<bool>> StrayFragmentFinder::IsAnyMissingOnMember(ReplicaGroup group,
+                                                             GroupId storage_id) {
+  const NodeId member_id = group.node_ids[GetFragmentIndex(storage_id)];
+  ReplicaDifference difference;
+  do {
+    CO_ASSIGN_OR_RETURN(difference, co_await copier_.ComparePage(group, storage_id, member_id,
+                                                                 difference.next_segment_id));
+    CO_ASSIGN_OR_RETURN(const bool is_referenced,
+                        co_await IsAnyReferenced(difference.local_only_segments));
+    if (is_referenced) co_return true;
+  } while (difference.next_segment_id != SegmentId{});
+  co_return false;
+}
+
+Task<Result<bool>> StrayFragmentFinder::IsAnyReferenced(std::vector<SegmentKey> keys) {
+  const size_t key_count = keys.size();
+  const OrphanCollector::ReferenceCheck check =
+      co_await collector_.CheckReferences(std::move(keys));
+  if (check.unreferenced_keys.size() + check.unanswered_keys.size() < key_count) co_return true;
+  if (check.unanswered_keys.empty()) co_return false;
+  co_return MakeError(ErrorCode::kUnavailable, "the authority of segment_id={} did not answer",
+                      check.unanswered_keys.front().segment_id);
+}
+
+Task<Result<std::optional<StripeCode>>> StrayFragmentFinder::ReadCode(SegmentKey key) {
+  CO_ASSIGN_OR_RETURN(const SegmentPtr segment, co_await store_.LoadSegment(key));
+  CO_ASSIGN_OR_RETURN(const std::vector<Record> records,
+                      co_await store_.reader().ReadRecords(*segment, 0, /*max_count=*/1));
+  if (records.empty())
+    co_return MakeError(ErrorCode::kUnavailable, "segment_id={} was deleted", key.segment_id);
+  pb::RecordHeader header;
+  header.ParseFromString(records.front().metadata);
+  co_return StripeCode::Create(header.fragment().data_count(), header.fragment().parity_count());
+}
+
+}  // namespace epochfs

@@ -1,0 +1,46 @@
+#pragma once
+
+#include "map/map_service_client.h"
+#include "rpc/rpc_server.h"
+#include "storage/repair/content_comparer.h"
+#include "storage/repair/repair_throttle.h"
+#include "stream/coding/stripe_methods.h"
+
+namespace epochfs {
+
+// Serves kEncodeSegment.
+class StripeEncoder {
+ public:
+  // `map_client` has the node's identity. Concurrent requests buffer at most `buffer_bytes`.
+  StripeEncoder(ConnectionPool& connections, const MapServiceClient& map_client,
+                NodeEpoch& node_epoch, LocalStore& store, ContentComparer& comparer,
+                RepairThrottle& throttle, uint64_t buffer_bytes)
+      : connections_(connections),
+        map_client_(map_client),
+        node_epoch_(node_epoch),
+        store_(store),
+        comparer_(comparer),
+        throttle_(throttle),
+        buffer_(buffer_bytes) {}
+
+  Task<Result<pb::EncodeSegmentResponse>> EncodeSegment(CallContext& context,
+                                                        const pb::EncodeSegmentRequest& request);
+
+ private:
+  // Returns the group that the grants of `request` name.
+  Result<ReplicaGroup> GetCodedGroup(const pb::EncodeSegmentRequest& request) const;
+  // Encodes and stores the record at `offset` of every fragment.
+  Task<Status> EncodeRecords(const pb::EncodeSegmentRequest& request, const ReplicaGroup& group,
+                             const Segment& source, uint64_t offset);
+  Task<Status> SendRecord(pb::AppendRequest request, Bytes payload);
+
+  ConnectionPool& connections_;
+  const MapServiceClient& map_client_;
+  NodeEpoch& node_epoch_;
+  LocalStore& store_;
+  ContentComparer& comparer_;
+  RepairThrottle& throttle_;
+  Semaphore buffer_;
+};
+
+}  // namespace epochfs

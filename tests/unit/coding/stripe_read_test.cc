@@ -1,0 +1,99 @@
+// Reads of coded segments.
+#include <gtest/gtest.h>
+
+#include "support/storage_test_instance.h"
+#include "unit/coding/coding_fixture.h"
+
+namespace epochfs {
+namespace {
+
+TEST(StripeReadTest, RandomRangesAreReadWithAnyMembersDown) {
+  CodingFixture fixture(7);
+  const std::string path = fixture.AddFile();
+  ASSERT_NO_FATAL_FAILURE(fixture.CodeAllFiles());
+  const ReplicaGroup group = fixture.GetCodedGroup(path);
+  const pb::Extent extent = fixture.GetFirstExtent(path);
+  StorageTestInstance reader(fixture.cluster(), "reader");
+  RandomSource& random = fixture.simulator().random();
+  const auto read_random_ranges = [&] {
+    for (int count = 0; count < 8; ++count) {
+      const uint64_t offset = random.DrawInteger(extent.length());
+      const uint64_t length = 1 + random.DrawInteger(extent.length() - offset);
+      ASSERT_OK_AND_ASSIGN(const Bytes data,
+                           reader.Run(reader.storage().ReadRange({&extent, 1}, offset, length)));
+      ASSERT_TRUE(data.view() == fixture.files()[path].substr(offset, length));
+    }
+  };
+  read_random_ranges();
+  EXPECT_EQ(fixture.simulator().GetTracePointCount("stream.fragment_decoded"), 0);
+  for (const NodeId first_id : group.node_ids) {
+    for (const NodeId second_id : group.node_ids) {
+      if (first_id >= second_id) continue;
+      for (const NodeId node_id : {first_id, second_id})
+        fixture.simulator().network().Partition(reader.process(), fixture.GetProcess(node_id));
+      read_random_ranges();
+      fixture.simulator().network().Heal();
+      fixture.simulator().RunFor(1min);
+    }
+  }
+  EXPECT_GT(fixture.simulator().GetTracePointCount("stream.fragment_decoded"), 0);
+}
+
+TEST(StripeReadTest, LateFragmentIsDecodedBeforeItsTimeout) {
+  CodingFixture fixture;
+  const std::string path = fixture.AddFile();
+  ASSERT_NO_FATAL_FAILURE(fixture.CodeAllFiles());
+  const pb::Extent extent = fixture.GetFirstExtent(path);
+  StorageTestInstance reader(fixture.cluster(), "reader");
+  ASSERT_OK(reader.Run(reader.storage().ReadExtent(extent)));
+  fixture.GetProcess(fixture.GetCodedGroup(path).node_ids[0]).Pause();
+  const Duration start_time = fixture.simulator().elapsed();
+  ASSERT_OK(reader.Run(reader.storage().ReadExtent(extent)));
+  EXPECT_LT(fixture.simulator().elapsed() - start_time, 500ms);
+}
+
+TEST(StripeReadTest, ExtentFromBeforeTheCodingStaysReadable) {
+  for (const std::string_view change : {"none", "stale map", "holders down", "group removed"}) {
+    SCOPED_TRACE(change);
+    CodingFixture fixture;
+    const std::string path = fixture.AddFile();
+    pb::Extent extent = fixture.GetFirstExtent(path);
+    StorageTestInstance reader(fixture.cluster(), "reader");
+    if (change == "stale map") reader.process().Pause();
+    ASSERT_NO_FATAL_FAILURE(fixture.CodeAllFiles());
+    if (change == "holders down") {
+      const GroupMembers holders = fixture.map().FindGroup(GroupId{extent.group_id()})->node_ids;
+      fixture.StopNode(holders[0]);
+      fixture.StopNode(holders[1]);
+    }
+    if (change == "group removed")
+      extent.set_group_id(ToInteger(MakeGroupId(PoolId::kData, 1'000'000)));
+    const auto read = reader.Start(reader.storage().ReadExtent(extent));
+    reader.process().Resume();
+    const Duration start_time = fixture.simulator().elapsed();
+    ASSERT_OK_AND_ASSIGN(const Bytes data, reader.Finish(read));
+    EXPECT_TRUE(data.view() == fixture.files()[path]);
+    EXPECT_LT(fixture.simulator().elapsed() - start_time, 5s);
+  }
+}
+
+TEST(StripeReadTest, OnlyTheShardReportsADeletion) {
+  CodingFixture fixture;
+  const std::string path = fixture.AddFile();
+  const pb::Extent extent = fixture.GetFirstExtent(path);
+  ASSERT_NO_FATAL_FAILURE(fixture.CodeAllFiles());
+  StorageTestInstance reader(fixture.cluster(), "reader");
+  for (SimulatedProcess* server : fixture.cluster().metadata_servers()) server->Crash();
+  const auto read = reader.Start(reader.storage().ReadExtent(extent));
+  fixture.simulator().RunFor(40s);
+  EXPECT_FALSE(read->has_value());
+  for (SimulatedProcess* server : fixture.cluster().metadata_servers()) server->Restart();
+  ASSERT_OK(reader.Finish(read));
+  fixture.RemoveFile(path);
+  fixture.ExpectNoGarbage();
+  EXPECT_ERROR(reader.Run(reader.storage().ReadExtent(extent)), ErrorCode::kNotFound);
+}
+
+}  // namespace
+
+}  // namespace epochfs
