@@ -46,6 +46,32 @@ The gate admits one change, prefetches nothing for readers, and starts only when
 threads, where a create already waits for about 50 ms. A sustainable load and the shared-directory case do not reach that.
 The price is that readers still wait behind a shorter queue: the longest stall was 2.2 s in one run on a machine with other work.
 
+## The gate with zero timeouts
+
+The stalls came back, at 1.3 to 5.4 s. A preloaded library recorded each system call of the load generator. No call took more than 0.55 s, so nothing was lost or
+retried. A stall was one verification, and had two causes:
+
+1. Before the reply table, the 128 tasks collected on whichever mount was slowest, and each of a verification's 120 calls took 25 ms there.
+2. With the table, only verifications in the shared directory were slow. Their 28 lookups of new names took 150 to 290 ms each, and the other calls 1 to 8 ms.
+   The queue was about 12 changes long: just below the gate's threshold of 14 threads.
+
+That queue does not go away on a faster machine. A task spends about 3.5 commit latencies per file, so 128 tasks make 37 files per latency. A tenth of those make three changes each in the shared
+directory, which is 1.4 per mount. So a closed loop saturates the lock, unless the rest of a task takes longer than its commits.
+
+The gate's old cost was the loss of the directory's attribute lease, and no directory has one now. So it starts at three threads, after 14 changes instead of 48. Runs of 6 s on tmpfs
+with 8 mounts, at a load average of 60 to 85 that changed the rate by itself:
+
+| Gate | Longest verification, s | p99 of create to close, ms | Files/s |
+| --- | --- | --- | --- |
+| From 14 threads, one change admitted | 5.8; 5.6 | 275; 208 | 1,066; 1,239 |
+| From 3 threads, one admitted | 0.99; 0.64 | 201; 81 | 1,492; 2,511 |
+| **From 3 threads, two admitted** | 1.12; 0.53 | 131; 61 | 1,916; 3,685 |
+
+A call that is already in the kernel's queue must not wait for an admission, because it may hold the lock. That phase lasted a fixed 32 changes. It now ends when a thread
+makes its second change.
+
+Admitting creates before renames and unlinks would lower the main job's p99, but only by moving the wait to calls that it does not time. It was not built.
+
 ## Directory times
 
 A permission check and a `stat` send the same getattr, so each fetched outdated times, which waits for the directory's last

@@ -9,12 +9,14 @@ namespace epochfs::fuse {
 namespace {
 
 // A change that waited for another thread's raises the score by 1, and any other lowers it by 1.
-constexpr int kMinSaturatedScore = 16;
+constexpr int kMinSaturatedScore = 6;
 constexpr int kMaxScore = 64;
-// The gate costs 5 to 10% of the rate, and moves waiting time from readers to changes. So it starts
-// only when a window of changes comes from this many threads.
-constexpr size_t kMinContendedThreadCount = 14;
-constexpr size_t kWindowChangeCount = 32;
+// The gate starts when a window of changes comes from this many threads. It would admit all of
+// fewer.
+constexpr size_t kMinContendedThreadCount = DirectoryGate::kMaxAdmittedCount + 1;
+constexpr size_t kWindowChangeCount = 8;
+// Ends the draining if each thread makes only one change.
+constexpr size_t kMaxDrainedChangeCount = 256;
 constexpr int kSmoothingSampleCount = 8;
 
 const Counter kAdmissionCount("epochfs_mount_gated_changes_total",
@@ -33,7 +35,7 @@ Task<DirectoryGate::Admission> DirectoryGate::WaitForAdmission(InodeId directory
   const std::shared_ptr<Directory> directory = directories_.Find(directory_id).value_or(nullptr);
   if (!directory) co_return Admission{};
   // The calls that were in the kernel's queue at the start may already hold the lock.
-  if (directory->is_first_window) co_return Admission{++last_admission_};
+  if (directory->is_draining) co_return Admission{++last_admission_};
   const std::shared_ptr<Waiter> waiter =
       directory->waiters.emplace_back(std::make_shared<Waiter>());
   AdmitWaiters(*directory);
@@ -80,12 +82,20 @@ void DirectoryGate::UpdateContention(Directory& directory, pid_t thread_id, Time
     directory.window_threads.clear();
     return;
   }
-  directory.window_threads.push_back(thread_id);
-  if (directory.window_threads.size() < kWindowChangeCount) return;
-  const std::set<pid_t> threads(directory.window_threads.begin(), directory.window_threads.end());
-  directory.window_threads.clear();
-  directory.is_first_window = !directory.is_gated && threads.size() >= kMinContendedThreadCount;
-  directory.is_gated |= directory.is_first_window;
+  std::vector<pid_t>& threads = directory.window_threads;
+  if (directory.is_gated) {
+    // The kernel's queue is FIFO, so a thread's second change follows all calls from before the
+    // gate.
+    directory.is_draining &=
+        std::ranges::count(threads, thread_id) == 0 && threads.size() < kMaxDrainedChangeCount;
+    if (directory.is_draining) threads.push_back(thread_id);
+    return;
+  }
+  threads.push_back(thread_id);
+  if (threads.size() < kWindowChangeCount) return;
+  directory.is_gated = directory.is_draining =
+      std::set(threads.begin(), threads.end()).size() >= kMinContendedThreadCount;
+  threads.clear();
 }
 
 void DirectoryGate::AdmitWaiters(Directory& directory) {

@@ -4,10 +4,10 @@
 // shared through each lookup of an uncached name and each read of the directory. Its queue is FIFO,
 // so each of a reader's calls waits for every queued change.
 //
-// Each call sends a getattr before
-// it takes the lock. During that getattr, a change loads its names into the client's cache, and
-// waits until no other is in the kernel's queue. This only delays replies and fills a
-// cache, so a wrong prediction changes no result. See journal/directory-lock.md.
+// Each call sends a getattr before it takes the lock. During that getattr, a change loads its names
+// into the client's cache, and waits until at most one other is in the kernel's queue. This only
+// delays replies and fills a cache, so a wrong prediction changes no result. See
+// journal/directory-lock.md.
 #pragma once
 
 #include <list>
@@ -22,7 +22,8 @@ namespace epochfs::fuse {
 // Detects contention and admits changes. path_calls.h has the part that inspects the calls.
 class DirectoryGate {
  public:
-  static constexpr uint32_t kMaxAdmittedCount = 1;
+  // With one, the lock would be idle while an admitted rename walks its second path.
+  static constexpr uint32_t kMaxAdmittedCount = 2;
   // An admitted call may send no change. After this long without any, its admission expires.
   static constexpr Duration kAdmissionTimeout = 10ms;
   static constexpr Duration kContentionTimeout = 250ms;
@@ -52,7 +53,7 @@ class DirectoryGate {
     int saturation_score = 0;
     std::vector<pid_t> window_threads;
     bool is_gated = false;
-    bool is_first_window = false;  // Since is_gated was set.
+    bool is_draining = false;  // The kernel's queue may have calls from before is_gated was set.
     TimePoint contention_end_time;
 
     uint32_t running_change_count = 0;

@@ -40,13 +40,13 @@ class DirectoryGateTest : public testing::Test {
   TaskScope tasks_;
 };
 
-TEST_F(DirectoryGateTest, OnlyConsecutiveChangesOfManyThreadsAreContention) {
+TEST_F(DirectoryGateTest, OnlyConsecutiveChangesOfSeveralThreadsAreContention) {
   simulator_.Run([&]() -> Task<> {
-    co_await RunChanges(/*thread_count=*/8, 100us);
+    co_await RunChanges(/*thread_count=*/DirectoryGate::kMaxAdmittedCount, 100us);
     EXPECT_FALSE(gate_.IsContended(kDirectory));
     co_await RunChanges(/*thread_count=*/20, 20ms);
     EXPECT_FALSE(gate_.IsContended(kDirectory));
-    co_await RunChanges(/*thread_count=*/20, 100us);
+    co_await RunChanges(/*thread_count=*/DirectoryGate::kMaxAdmittedCount + 1, 100us);
     EXPECT_TRUE(gate_.IsContended(kDirectory));
     EXPECT_FALSE(gate_.IsContended(kRootInodeId));
     co_await Sleep(DirectoryGate::kContentionTimeout);
@@ -63,6 +63,18 @@ TEST_F(DirectoryGateTest, EachAdmittedChangeAdmitsOneWaiterHoweverLongItTakes) {
     co_await RunChange(/*thread_id=*/2, admissions_[0], 1s);
     co_await Sleep(1ms);
     EXPECT_EQ(admissions_.size(), DirectoryGate::kMaxAdmittedCount + 1);
+  });
+}
+
+TEST_F(DirectoryGateTest, NoCallWaitsUntilTheKernelsEarlierQueueHasDrained) {
+  simulator_.Run([&]() -> Task<> {
+    for (pid_t thread_id = 1; thread_id <= 100; ++thread_id) co_await RunChange(thread_id, {}, 1ms);
+    EXPECT_TRUE(gate_.IsContended(kDirectory));
+    StartWaiters(10);
+    EXPECT_EQ(std::exchange(admissions_, {}).size(), 10U);
+    co_await RunChange(/*thread_id=*/100, {}, 1ms);
+    StartWaiters(10);
+    EXPECT_EQ(admissions_.size(), DirectoryGate::kMaxAdmittedCount);
   });
 }
 
