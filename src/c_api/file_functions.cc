@@ -3,6 +3,7 @@
 #include <fcntl.h>
 
 #include "c_api/client_handle.h"
+#include "client/snapshots/snapshot_browser.h"
 #include "runtime/system/fork_lock.h"
 
 namespace epochfs::c_api {
@@ -19,6 +20,13 @@ Task<Result<uint64_t>> ReadIntoBuffer(epochfs_client* client, int64_t file, void
     byte_count += part.view().copy(static_cast<char*>(buffer) + byte_count, part.size());
   }
   co_return byte_count;
+}
+
+Task<Result<pb::Attributes>> GetFileAttributes(Client& client, FileHandle file) {
+  if (SnapshotBrowser::IsSnapshotFile(file))
+    co_return co_await client.snapshots().GetOpenFileAttributes(file);
+  CO_ASSIGN_OR_RETURN(const InodeId inode, client.GetInodeId(file));
+  co_return co_await client.GetAttributes(inode);
 }
 
 // The client caches written data, so it cannot borrow the caller's buffer.
@@ -122,8 +130,8 @@ int epochfs_close(epochfs_client* client, int64_t file) {
 
 int epochfs_fstat(epochfs_client* client, int64_t file, epochfs_attributes* attributes) {
   return ToReturnValue(client->executor.Run([&]() -> Task<Status> {
-    CO_ASSIGN_OR_RETURN(const InodeId inode, client->core->GetInodeId(ToHandle(file)));
-    CO_ASSIGN_OR_RETURN(const auto current_attributes, co_await client->core->GetAttributes(inode));
+    CO_ASSIGN_OR_RETURN(const auto current_attributes,
+                        co_await GetFileAttributes(*client->core, ToHandle(file)));
     *attributes = ConvertAttributes(current_attributes);
     co_return {};
   }));

@@ -2,25 +2,35 @@
 #include <sys/stat.h>
 
 #include "c_api/client_handle.h"
+#include "client/snapshots/node_queries.h"
 
 namespace epochfs::c_api {
 namespace {
 
 enum class Symlink : uint8_t { kFollow, kNoFollow };
 
-// Resolves `path` and runs `operation` with its attributes.
-int RunOnInode(epochfs_client* client, const char* path, Symlink symlink,
-               const std::function<Task<Status>(InodeId, const pb::Attributes&)>& operation) {
+// Resolves `path` and runs `operation` with the result.
+int RunOnNode(epochfs_client* client, const char* path, Symlink symlink,
+              const std::function<Task<Status>(const FoundNode&)>& operation) {
   return ToReturnValue(client->executor.Run([&]() -> Task<Status> {
     Status status;
-    do {  // kStale means that the inode was removed after its resolution.
+    do {  // kStale means that the inode or its snapshot was removed after the resolution.
       CO_ASSIGN_OR_RETURN(
-          const pb::Attributes attributes,
-          co_await ResolvePath(*client->core, client->caller, path, symlink == Symlink::kFollow));
-      status = co_await operation(InodeId{attributes.inode()}, attributes);
+          const FoundNode found,
+          co_await ResolveNode(*client->core, client->caller, path, symlink == Symlink::kFollow));
+      status = co_await operation(found);
     } while (HasErrorCode(status, ErrorCode::kStale));
     co_return status;
   }));
+}
+
+// The same for a change.
+int RunOnInode(epochfs_client* client, const char* path, Symlink symlink,
+               const std::function<Task<Status>(InodeId, const pb::Attributes&)>& operation) {
+  return RunOnNode(client, path, symlink, [&](const FoundNode& found) -> Task<Status> {
+    if (!found.node.is_live()) co_return MakeReadOnlyError();
+    co_return co_await operation(found.node.inode, found.attributes);
+  });
 }
 
 // Resolves the parent of `path` and runs `operation` with it.
@@ -43,7 +53,7 @@ std::unexpected<Error> MakeExistingPathError(std::string_view path) {
 
 // Returns the error for the creation of a `path` that ends with "." or "..".
 Task<std::unexpected<Error>> RefuseDotEntry(epochfs_client* client, const char* path) {
-  CO_RETURN_IF_ERROR(co_await ResolvePath(*client->core, client->caller, path));
+  CO_RETURN_IF_ERROR(co_await ResolveNode(*client->core, client->caller, path));
   co_return MakeExistingPathError(path);
 }
 
@@ -78,11 +88,10 @@ Task<Status> StoreValue(Task<Result<T>> task, T& value) {
 
 int GetAttributes(epochfs_client* client, const char* path, Symlink symlink,
                   epochfs_attributes* output) {
-  return RunOnInode(client, path, symlink,
-                    [&](InodeId, const pb::Attributes& attributes) -> Task<Status> {
-                      *output = ConvertAttributes(attributes);
-                      co_return {};
-                    });
+  return RunOnNode(client, path, symlink, [&](const FoundNode& found) -> Task<Status> {
+    *output = ConvertAttributes(found.attributes);
+    co_return {};
+  });
 }
 
 int SetAttributes(epochfs_client* client, const char* path, const pb::AttributeChanges& changes) {
@@ -93,15 +102,15 @@ int SetAttributes(epochfs_client* client, const char* path, const pb::AttributeC
 
 // Calls `visit_page` on the calling thread with each page of the directory at `path`.
 int VisitPages(epochfs_client* client, const char* path, bool should_prefetch,
-               const std::function<Status(InodeId, const DirectoryPage&)>& visit_page) {
-  InodeId directory{};
+               const std::function<Status(Node, const DirectoryPage&)>& visit_page) {
+  Node directory;
   uint64_t cookie = 0;
   const auto read_page = [&] {
-    return client->core->ReadDirectory(client->caller, directory, cookie, should_prefetch);
+    return ReadNodeDirectory(*client->core, client->caller, directory, cookie, should_prefetch);
   };
   DirectoryPage page;
-  const int result = RunOnInode(client, path, Symlink::kFollow, [&](InodeId inode, const auto&) {
-    directory = inode;
+  const int result = RunOnNode(client, path, Symlink::kFollow, [&](const FoundNode& found) {
+    directory = found.node;
     return StoreValue(read_page(), page);
   });
   if (result < 0) return result;
@@ -110,26 +119,27 @@ int VisitPages(epochfs_client* client, const char* path, bool should_prefetch,
     if (!status || page.is_end) return ToReturnValue(status);
     if (!page.entries.empty()) cookie = page.entries.back().cookie;
     auto next_page = client->executor.RunForValue<DirectoryPage>(read_page);
-    if (HasErrorCode(next_page, ErrorCode::kStale)) return 0;  // A deleted directory is empty.
+    // A deleted directory is empty.
+    if (HasErrorCode(next_page, ErrorCode::kStale) && directory.is_live()) return 0;
     if (!next_page) return ReportError(next_page.error());
     page = *std::move(next_page);
   }
 }
 
 // Omits the entries that were removed since `page` was read.
-Task<Result<std::vector<epochfs_entry>>> LookUpEntries(epochfs_client* client, InodeId directory,
+Task<Result<std::vector<epochfs_entry>>> LookUpEntries(epochfs_client* client, Node directory,
                                                        const DirectoryPage& page) {
-  std::vector<Task<Result<pb::Attributes>>> lookups;
+  std::vector<Task<Result<FoundNode>>> lookups;
   lookups.reserve(page.entries.size());
   for (const DirectoryPage::Entry& entry : page.entries) {
-    lookups.push_back(client->core->Lookup(client->caller, directory, entry.name));
+    lookups.push_back(LookUpNode(*client->core, client->caller, directory, entry.name));
   }
   const auto results = co_await WaitForAll(std::move(lookups));
   std::vector<epochfs_entry> entries;
   for (size_t index = 0; index < results.size(); ++index) {
     if (HasErrorCode(results[index], ErrorCode::kNotFound)) continue;
     CO_RETURN_IF_ERROR(results[index]);
-    entries.push_back({.attributes = ConvertAttributes(*results[index])});
+    entries.push_back({.attributes = ConvertAttributes(results[index]->attributes)});
     page.entries[index].name.copy(entries.back().name, sizeof(epochfs_entry::name) - 1);
   }
   co_return entries;
@@ -171,8 +181,8 @@ int epochfs_set_times(epochfs_client* client, const char* path, int64_t atime_ns
 int epochfs_getxattr(epochfs_client* client, const char* path, const char* name,
                      epochfs_bytes_visitor visit_value, void* context) {
   std::string value;
-  const int result = RunOnInode(client, path, Symlink::kFollow, [&](InodeId inode, const auto&) {
-    return StoreValue(client->core->GetXattr(client->caller, inode, name), value);
+  const int result = RunOnNode(client, path, Symlink::kFollow, [&](const FoundNode& found) {
+    return StoreValue(GetNodeXattr(*client->core, client->caller, found.node, name), value);
   });
   if (result == 0) visit_value({.data = value.data(), .length = value.size(), .context = context});
   return result;
@@ -181,8 +191,8 @@ int epochfs_getxattr(epochfs_client* client, const char* path, const char* name,
 int epochfs_listxattr(epochfs_client* client, const char* path, epochfs_bytes_visitor visit_name,
                       void* context) {
   std::vector<std::string> names;
-  const int result = RunOnInode(client, path, Symlink::kFollow, [&](InodeId inode, const auto&) {
-    return StoreValue(client->core->ListXattrs(client->caller, inode), names);
+  const int result = RunOnNode(client, path, Symlink::kFollow, [&](const FoundNode& found) {
+    return StoreValue(ListNodeXattrs(*client->core, client->caller, found.node), names);
   });
   for (const std::string& name : names)
     visit_name({.data = name.data(), .length = name.size(), .context = context});
@@ -268,8 +278,8 @@ int epochfs_symlink(epochfs_client* client, const char* target, const char* path
 int epochfs_readlink(epochfs_client* client, const char* path, epochfs_bytes_visitor visit_target,
                      void* context) {
   std::string target;
-  const int result = RunOnInode(client, path, Symlink::kNoFollow, [&](InodeId inode, const auto&) {
-    return StoreValue(client->core->ReadSymlink(inode), target);
+  const int result = RunOnNode(client, path, Symlink::kNoFollow, [&](const FoundNode& found) {
+    return StoreValue(ReadNodeSymlink(*client->core, found.node, kUnattributedUid), target);
   });
   if (result == 0)
     visit_target({.data = target.data(), .length = target.size(), .context = context});
@@ -278,7 +288,7 @@ int epochfs_readlink(epochfs_client* client, const char* path, epochfs_bytes_vis
 
 int epochfs_list_directory(epochfs_client* client, const char* path,
                            epochfs_bytes_visitor visit_name, void* context) {
-  return VisitPages(client, path, /*should_prefetch=*/false, [&](InodeId, const auto& page) {
+  return VisitPages(client, path, /*should_prefetch=*/false, [&](Node, const auto& page) {
     for (const DirectoryPage::Entry& entry : page.entries) {
       visit_name({.data = entry.name.data(), .length = entry.name.size(), .context = context});
     }
@@ -288,7 +298,7 @@ int epochfs_list_directory(epochfs_client* client, const char* path,
 
 int epochfs_scan_directory(epochfs_client* client, const char* path,
                            epochfs_bytes_visitor visit_entries, void* context) {
-  const auto visit_page = [&](InodeId directory, const DirectoryPage& page) -> Status {
+  const auto visit_page = [&](Node directory, const DirectoryPage& page) -> Status {
     ASSIGN_OR_RETURN(const auto entries,
                      client->executor.RunForValue<std::vector<epochfs_entry>>(
                          [&] { return LookUpEntries(client, directory, page); }));

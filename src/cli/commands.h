@@ -19,6 +19,7 @@ void AddNodeCommand(Command root);
 void AddPoolCommand(Command root);
 void AddQuotaCommand(Command root);
 void AddShardCommand(Command root);
+void AddSnapshotCommand(Command root);
 void AddStatusCommand(Command root);
 void AddTopCommand(Command root);
 void AddClusterCommand(Command root);

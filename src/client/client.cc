@@ -5,6 +5,7 @@
 #include "client/files/file_locks.h"
 #include "client/instance_supervisor.h"
 #include "client/requests.h"
+#include "client/snapshots/snapshot_browser.h"
 
 namespace epochfs {
 namespace {
@@ -38,7 +39,8 @@ Task<T> MutateNamespace(InstanceSupervisor& supervisor, Task<T> (NamespaceWriter
 }  // namespace
 
 Client::Client(ConnectionPool& pool, ClientOptions options)
-    : supervisor_(std::make_unique<InstanceSupervisor>(pool, std::move(options))) {}
+    : supervisor_(std::make_unique<InstanceSupervisor>(pool, std::move(options))),
+      snapshots_(std::make_unique<SnapshotBrowser>(*supervisor_)) {}
 
 Client::~Client() = default;
 
@@ -265,7 +267,10 @@ Task<Result<OpenedFile>> Client::Create(const Credentials& caller, InodeId paren
   });
 }
 
-Status Client::Close(FileHandle file) { return supervisor_->CloseFile(file); }
+Status Client::Close(FileHandle file) {
+  if (SnapshotBrowser::IsSnapshotFile(file)) return snapshots_->Close(file);
+  return supervisor_->CloseFile(file);
+}
 
 Task<> Client::FlushClose(InodeId inode) {
   if (!supervisor_->IsInstanceUsable()) co_return;
@@ -286,6 +291,7 @@ Status Client::CheckAccessMode(FileHandle file, uint32_t access_mask) const {
 }
 
 Task<Result<BytesList>> Client::Read(FileHandle file, uint64_t offset, uint64_t length) {
+  if (SnapshotBrowser::IsSnapshotFile(file)) return snapshots_->Read(file, offset, length);
   return supervisor_->RunQuery(
       BindFile(*supervisor_, file, [=](ClientInstance& instance, const FilePointer& open_file) {
         return instance.file_reader().Read(open_file, offset, length);
@@ -352,6 +358,7 @@ void Client::SetKernelCacheObserver(KernelCacheObserver* observer) {
 }
 
 Task<Result<uint64_t>> Client::Seek(FileHandle file, uint64_t offset, int whence) {
+  if (SnapshotBrowser::IsSnapshotFile(file)) return snapshots_->Seek(file, offset, whence);
   return supervisor_->RunQuery(
       BindFile(*supervisor_, file, [=](ClientInstance& instance, const FilePointer& open_file) {
         return instance.file_reader().Seek(open_file, offset, whence);
@@ -366,6 +373,7 @@ Task<Result<std::vector<pb::Extent>>> Client::ListExtents(FileHandle file) {
 }
 
 Task<Status> Client::SetLock(FileHandle file, const pb::FileLock& lock) {
+  if (SnapshotBrowser::IsSnapshotFile(file)) return snapshots_->SetLock(file, lock.type());
   return supervisor_->SetLock(file, lock);
 }
 

@@ -33,6 +33,7 @@ class LostLock;
 
 class InstanceSupervisor;
 class MapFollower;
+class SnapshotBrowser;
 
 class Client {
  public:
@@ -49,6 +50,8 @@ class Client {
   InstanceId instance_id() const;
   // The current instance's map. An eviction replaces the object.
   MapFollower& map_follower() const;
+  // Reads, seeks, locks and Close also accept the files that it has opened.
+  SnapshotBrowser& snapshots() const { return *snapshots_; }
   // Client itself does not apply them; see paths.h.
   const PathProtections& path_protections() const;
   // `handler`, which may be null, runs at each eviction, once all open files have become unusable.
@@ -207,6 +210,7 @@ class Client {
 
  private:
   std::unique_ptr<InstanceSupervisor> supervisor_;
+  std::unique_ptr<SnapshotBrowser> snapshots_;
 };
 
 }  // namespace epochfs

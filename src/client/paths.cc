@@ -4,6 +4,7 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include "client/snapshots/node_queries.h"
 #include "protocol/limits.h"
 #include "protocol/permissions.h"
 
@@ -13,11 +14,11 @@ namespace {
 constexpr int kMaxSymlinkCount = 40;
 
 // Applies the rule for following the symbolic link `entry`, or for O_CREAT of the file `entry`.
-Task<Status> CheckProtectedEntry(Client& client, const Credentials& caller, InodeId parent,
+Task<Status> CheckProtectedEntry(Client& client, const Credentials& caller, Node parent,
                                  const pb::Attributes& entry) {
   if (entry.uid() == caller.uid()) co_return {};
   auto directory =
-      co_await client.GetAttributes(parent, Freshness::kDirectoryPermissions, caller.uid());
+      co_await GetNodeAttributes(client, parent, Freshness::kDirectoryPermissions, caller.uid());
   if (HasErrorCode(directory, ErrorCode::kStale)) directory.error().code = ErrorCode::kNotFound;
   CO_RETURN_IF_ERROR(directory);
   const PathProtections& protections = client.path_protections();
@@ -39,91 +40,93 @@ class PathWalker {
                           remainder_.size(), kMaxPathLength);
     }
     for (TakeComponent(); remainder_.find_first_not_of('/') != std::string::npos; TakeComponent()) {
-      CO_ASSIGN_OR_RETURN(const pb::Attributes attributes,
+      CO_ASSIGN_OR_RETURN(const FoundNode found,
                           co_await LookUpName(Freshness::kDirectoryPermissions));
-      if (S_ISLNK(attributes.mode())) {
-        CO_RETURN_IF_ERROR(co_await ExpandSymlink(attributes));
+      if (S_ISLNK(found.attributes.mode())) {
+        CO_RETURN_IF_ERROR(co_await ExpandSymlink(found.node));
       } else {
-        CO_RETURN_IF_ERROR(CheckIsDirectory(attributes));
-        entry_.parent = InodeId{attributes.inode()};
+        CO_RETURN_IF_ERROR(CheckIsDirectory(found.attributes));
+        parent_ = found.node;
       }
     }
     co_return {};
   }
 
   // Looks up the last component, and returns nullopt if only that is missing. Following a
-  // symbolic link changes entry().
-  Task<Result<std::optional<pb::Attributes>>> ResolveLastComponent(bool should_follow) {
+  // symbolic link changes parent() and name().
+  Task<Result<std::optional<FoundNode>>> ResolveLastComponent(bool should_follow) {
     while (true) {
-      auto attributes = co_await LookUpName(Freshness::kExact);
-      if (HasErrorCode(attributes, ErrorCode::kNotFound)) co_return std::nullopt;
-      CO_RETURN_IF_ERROR(attributes);
-      if (!S_ISLNK(attributes->mode()) || !(should_follow || has_trailing_slash())) {
-        if (has_trailing_slash()) CO_RETURN_IF_ERROR(CheckIsDirectory(*attributes));
-        co_return *std::move(attributes);
+      auto found = co_await LookUpName(Freshness::kExact);
+      if (HasErrorCode(found, ErrorCode::kNotFound)) co_return std::nullopt;
+      CO_RETURN_IF_ERROR(found);
+      const pb::Attributes& attributes = found->attributes;
+      if (!S_ISLNK(attributes.mode()) || !(should_follow || has_trailing_slash())) {
+        if (has_trailing_slash()) CO_RETURN_IF_ERROR(CheckIsDirectory(attributes));
+        co_return *std::move(found);
       }
       if (client_.path_protections().symlinks != 0)
-        CO_RETURN_IF_ERROR(
-            co_await CheckProtectedEntry(client_, caller_, entry_.parent, *attributes));
-      CO_RETURN_IF_ERROR(co_await ExpandSymlink(*attributes));
+        CO_RETURN_IF_ERROR(co_await CheckProtectedEntry(client_, caller_, parent_, attributes));
+      CO_RETURN_IF_ERROR(co_await ExpandSymlink(found->node));
       CO_RETURN_IF_ERROR(co_await WalkToLastComponent());
     }
   }
 
-  const ParentAndName& entry() const { return entry_; }
+  Node parent() const { return parent_; }
+  const std::string& name() const { return name_; }
   bool has_trailing_slash() const { return !remainder_.empty(); }
 
  private:
   void TakeComponent() {
     const size_t begin = std::min(remainder_.find_first_not_of('/'), remainder_.size());
     const size_t end = std::min(remainder_.find('/', begin), remainder_.size());
-    entry_.name = begin == end ? "." : remainder_.substr(begin, end - begin);
+    name_ = begin == end ? "." : remainder_.substr(begin, end - begin);
     remainder_.erase(0, end);
   }
 
-  Task<Result<pb::Attributes>> LookUpName(Freshness freshness) {
-    auto attributes =
-        co_await (entry_.name == "." || entry_.name == ".."
-                      ? LookUpDotEntry(freshness)
-                      : client_.Lookup(caller_, entry_.parent, entry_.name, freshness));
-    if (HasErrorCode(attributes, ErrorCode::kStale)) attributes.error().code = ErrorCode::kNotFound;
-    co_return attributes;
+  Task<Result<FoundNode>> LookUpName(Freshness freshness) {
+    auto found = co_await (name_ == "." || name_ == ".."
+                               ? LookUpDotEntry(freshness)
+                               : LookUpNode(client_, caller_, parent_, name_, freshness));
+    if (HasErrorCode(found, ErrorCode::kStale)) found.error().code = ErrorCode::kNotFound;
+    co_return found;
   }
 
-  Task<Result<pb::Attributes>> LookUpDotEntry(Freshness freshness) {
+  Task<Result<FoundNode>> LookUpDotEntry(Freshness freshness) {
     CO_ASSIGN_OR_RETURN(const pb::Attributes directory,
-                        co_await client_.GetAttributes(
-                            entry_.parent, Freshness::kDirectoryPermissions, caller_.uid()));
+                        co_await GetNodeAttributes(
+                            client_, parent_, Freshness::kDirectoryPermissions, caller_.uid()));
     CO_RETURN_IF_ERROR(CheckAccess(caller_, directory, X_OK));
-    co_return co_await client_.GetAttributes(
-        entry_.name == "." ? entry_.parent : InodeId{directory.parent()}, freshness, caller_.uid());
+    FoundNode found{.node = name_ == "." ? parent_ : GetParentNode(parent_, directory)};
+    CO_ASSIGN_OR_RETURN(found.attributes,
+                        co_await GetNodeAttributes(client_, found.node, freshness, caller_.uid()));
+    co_return found;
   }
 
-  Task<Status> ExpandSymlink(const pb::Attributes& symlink) {
+  Task<Status> ExpandSymlink(Node symlink) {
     if (++symlink_count_ > kMaxSymlinkCount) {
       co_return MakeError(ErrorCode::kSymlinkLoop, "more than {} symbolic links at name={:?}",
-                          kMaxSymlinkCount, entry_.name);
+                          kMaxSymlinkCount, name_);
     }
-    Result<std::string> target =
-        co_await client_.ReadSymlink(InodeId{symlink.inode()}, caller_.uid());
+    Result<std::string> target = co_await ReadNodeSymlink(client_, symlink, caller_.uid());
     if (HasErrorCode(target, ErrorCode::kStale)) {  // It was replaced, so repeat the lookup.
       --symlink_count_;
-      target = entry_.name;
+      target = name_;
     }
     CO_RETURN_IF_ERROR(target);
-    if (target->starts_with('/')) entry_.parent = kRootInodeId;
+    if (target->starts_with('/')) parent_ = {.inode = kRootInodeId};
     remainder_.insert(0, *target);
     co_return {};
   }
 
   Status CheckIsDirectory(const pb::Attributes& attributes) const {
     if (S_ISDIR(attributes.mode())) return {};
-    return MakeError(ErrorCode::kNotDirectory, "name={:?} is not a directory", entry_.name);
+    return MakeError(ErrorCode::kNotDirectory, "name={:?} is not a directory", name_);
   }
 
   Client& client_;
   const Credentials& caller_;
-  ParentAndName entry_{.parent = kRootInodeId};
+  Node parent_{.inode = kRootInodeId};
+  std::string name_;
   std::string remainder_;
   int symlink_count_ = 0;
 };
@@ -134,26 +137,34 @@ std::unexpected<Error> MakeMissingPathError(std::string_view path) {
 
 }  // namespace
 
-Task<Result<pb::Attributes>> ResolvePath(Client& client, const Credentials& caller,
-                                         std::string_view path, bool should_follow) {
+Task<Result<FoundNode>> ResolveNode(Client& client, const Credentials& caller,
+                                    std::string_view path, bool should_follow) {
   PathWalker walker(client, caller, path);
   CO_RETURN_IF_ERROR(co_await walker.WalkToLastComponent());
-  CO_ASSIGN_OR_RETURN(auto attributes, co_await walker.ResolveLastComponent(should_follow));
-  if (!attributes) co_return MakeMissingPathError(path);
-  co_return *std::move(attributes);
+  CO_ASSIGN_OR_RETURN(auto found, co_await walker.ResolveLastComponent(should_follow));
+  if (!found) co_return MakeMissingPathError(path);
+  co_return *std::move(found);
+}
+
+Task<Result<pb::Attributes>> ResolvePath(Client& client, const Credentials& caller,
+                                         std::string_view path, bool should_follow) {
+  CO_ASSIGN_OR_RETURN(FoundNode found, co_await ResolveNode(client, caller, path, should_follow));
+  if (!found.node.is_live()) co_return MakeReadOnlyError();
+  co_return std::move(found.attributes);
 }
 
 Task<Result<ParentAndName>> ResolveParent(Client& client, const Credentials& caller,
                                           std::string_view path) {
   PathWalker walker(client, caller, path);
   CO_RETURN_IF_ERROR(co_await walker.WalkToLastComponent());
-  co_return walker.entry();
+  if (!walker.parent().is_live()) co_return MakeReadOnlyError();
+  co_return ParentAndName{.parent = walker.parent().inode, .name = walker.name()};
 }
 
 Task<Status> CheckMayOpenExisting(Client& client, const Credentials& caller, InodeId parent,
                                   const pb::Attributes& file) {
   if (client.path_protections().regular == 0 || !S_ISREG(file.mode())) co_return {};
-  co_return co_await CheckProtectedEntry(client, caller, parent, file);
+  co_return co_await CheckProtectedEntry(client, caller, {.inode = parent}, file);
 }
 
 Task<Result<OpenedFile>> OpenPath(Client& client, const Credentials& caller, std::string_view path,
@@ -166,25 +177,26 @@ Task<Result<OpenedFile>> OpenPath(Client& client, const Credentials& caller, std
     return MakeError(ErrorCode::kIsDirectory, "path={:?} or its target ends with a slash", path);
   };
   CO_RETURN_IF_ERROR(check_trailing_slash());
-  const auto create_file = [&] {
-    return client.Create(caller, walker.entry().parent, walker.entry().name, mode, flags);
+  const auto create_file = [&]() -> Task<Result<OpenedFile>> {
+    if (!walker.parent().is_live()) co_return MakeReadOnlyError();
+    co_return co_await client.Create(caller, walker.parent().inode, walker.name(), mode, flags);
   };
   if (should_create && (flags & O_EXCL) != 0) co_return co_await create_file();
   // Repeats if another client creates or removes the file between the lookup and the next step.
   while (true) {
-    CO_ASSIGN_OR_RETURN(const auto attributes,
+    CO_ASSIGN_OR_RETURN(auto found,
                         co_await walker.ResolveLastComponent((flags & O_NOFOLLOW) == 0));
     CO_RETURN_IF_ERROR(check_trailing_slash());
-    if (!attributes && !should_create) co_return MakeMissingPathError(path);
-    if (attributes && S_ISLNK(attributes->mode()))
+    if (found && should_create && found->node.is_list() && walker.parent().is_live()) found.reset();
+    if (!found && !should_create) co_return MakeMissingPathError(path);
+    if (found && S_ISLNK(found->attributes.mode()))
       co_return MakeError(ErrorCode::kSymlinkLoop, "path={:?} is a symbolic link", path);
-    if (attributes && should_create)
+    if (found && should_create && walker.parent().is_live()) {
       CO_RETURN_IF_ERROR(
-          co_await CheckMayOpenExisting(client, caller, walker.entry().parent, *attributes));
-    auto file = co_await (attributes ? client.Open(caller, InodeId{attributes->inode()}, flags)
-                                     : create_file());
-    if (!HasErrorCode(file, attributes ? ErrorCode::kStale : ErrorCode::kAlreadyExists))
-      co_return file;
+          co_await CheckMayOpenExisting(client, caller, walker.parent().inode, found->attributes));
+    }
+    auto file = co_await (found ? OpenNode(client, caller, found->node, flags) : create_file());
+    if (!HasErrorCode(file, found ? ErrorCode::kStale : ErrorCode::kAlreadyExists)) co_return file;
   }
 }
 

@@ -6,6 +6,7 @@
 #include <string_view>
 
 #include "client/client.h"
+#include "client/snapshots/node.h"
 
 namespace epochfs {
 
@@ -14,7 +15,10 @@ struct ParentAndName {
   std::string name;
 };
 
-// Returns the attributes at `path`. `should_follow` applies to the last component.
+// `should_follow` applies to the last component.
+Task<Result<FoundNode>> ResolveNode(Client& client, const Credentials& caller,
+                                    std::string_view path, bool should_follow = true);
+// The same for a live inode. Like ResolveParent, it fails with kReadOnly in a snapshot.
 Task<Result<pb::Attributes>> ResolvePath(Client& client, const Credentials& caller,
                                          std::string_view path, bool should_follow = true);
 

@@ -13,6 +13,7 @@
 #include "fuse/ops/operations.h"
 #include "fuse/session/connection_watchdog.h"
 #include "fuse/session/kernel_probe.h"
+#include "fuse/snapshots/snapshot_operations.h"
 #include "runtime/compute_on_worker.h"
 
 namespace epochfs {
@@ -70,6 +71,7 @@ Task<Status> ServeMount(SystemRuntime& runtime, Client& client, MountOptions opt
   fuse::BindLockOperations(operations);
   fuse::BindPollOperation(operations);
   fuse::InterceptRefreshRequests(operations);
+  fuse::InterceptSnapshotRequests(operations);
 
   // Without default_permissions, nothing would check the mode of a FIFO or a socket.
   std::vector<std::string>& fuse_options = options.fuse_options;

@@ -28,6 +28,7 @@
 #include "fuse/pages/hidden_connection.h"
 #include "fuse/pages/page_cache.h"
 #include "fuse/session/kernel_session.h"
+#include "fuse/snapshots/snapshot_nodes.h"
 
 namespace epochfs::fuse {
 
@@ -86,6 +87,7 @@ struct MountState {
   KernelAcls kernel_acls{session, reply_table};
   DirectoryNodes directory_nodes{&reply_table};
   FileNodes file_nodes;
+  SnapshotNodes snapshot_nodes;
   EntryInvalidator entry_invalidator{runtime, session};
   RenameBarrier rename_barrier{callers, [this] { return session.HasQueuedRequests(); },
                                [this](KernelNode directory) { HoldWalks(*this, directory); }};

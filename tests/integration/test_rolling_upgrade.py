@@ -176,6 +176,9 @@ def test_command_names_what_is_old(cluster: Cluster) -> None:
         assert refusal.count("consumer instance_id=") == 1
 
     check_refusal(list_servers(cluster))  # The leader is old.
+    assert "cluster upgrade" in cluster.run("snapshot", "create", "early", check=False).stderr
+    with pytest.raises(FileNotFoundError):
+        (new_mount / ".snapshots").stat()
     old_names = ["map-2", "metadata-3", "storage-5"]
     cluster.kill_nodes("map-2")
     new_names = [name for name in list_servers(cluster) if name not in old_names]

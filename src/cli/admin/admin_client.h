@@ -3,6 +3,7 @@
 #include "cli/admin/admin_connection.h"
 #include "client/client.h"
 #include "client/process_options.h"
+#include "map/shard_call.h"
 
 namespace epochfs {
 
@@ -16,5 +17,18 @@ Task<Status> RunWithClient(AdminConnection& connection, const Arguments& argumen
   co_await client.Stop();
   co_return status;
 }
+
+template <typename Request, typename Response>
+Task<Result<Response>> CallShardAsAdmin(AdminConnection& connection, Client& client,
+                                        ShardId shard_id, const Method<Request, Response>& method,
+                                        Request request, ShardCallOptions options) {
+  request.set_shard(ToInteger(shard_id));
+  const RpcClient rpc = connection.rpc();
+  co_return co_await CallShard(rpc, client.map_follower(), shard_id, method, request, options);
+}
+
+// Resolves the argument PATH, which must be a directory.
+Task<Result<InodeId>> ResolveDirectoryArgument(Client& client, const Credentials& caller,
+                                               std::string path);
 
 }  // namespace epochfs

@@ -38,19 +38,22 @@ class AdminConnection {
 // Like Command::SetHandler. It also adds --config, and connects to that cluster.
 template <typename Arguments>
 Arguments& SetAdminHandler(Command command,
-                           Task<Status> (*handler)(AdminConnection&, const Arguments&)) {
+                           Task<Status> (*handler)(AdminConnection&, const Arguments&),
+                           Role role = Role::kAdmin) {
   struct Invocation {
     Task<Status> (*handler)(AdminConnection&, const Arguments&);
+    Role role;
     Arguments arguments;
   };
   Invocation& invocation =
       command.SetHandler(+[](SystemRuntime& runtime, const Invocation& parsed) -> Task<Status> {
         CO_ASSIGN_OR_RETURN(const ClusterAccess access,
-                            LoadClusterAccess(parsed.arguments.config_path, Role::kAdmin));
+                            LoadClusterAccess(parsed.arguments.config_path, parsed.role));
         AdminConnection connection(runtime, access);
         co_return co_await parsed.handler(connection, parsed.arguments);
       });
   invocation.handler = handler;
+  invocation.role = role;
   command.AddConfigOption(&invocation.arguments.config_path);
   return invocation.arguments;
 }

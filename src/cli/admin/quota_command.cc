@@ -1,7 +1,6 @@
 // `epochfs quota set` and `epochfs quota list`
 #include <absl/strings/match.h>
 #include <absl/strings/numbers.h>
-#include <sys/stat.h>
 
 #include <nlohmann/json.hpp>
 
@@ -9,8 +8,6 @@
 #include "cli/admin/admin_client.h"
 #include "cli/commands.h"
 #include "cli/output.h"
-#include "client/paths.h"
-#include "map/shard_call.h"
 #include "protocol/quota_methods.h"
 
 namespace epochfs {
@@ -37,10 +34,8 @@ template <typename Request, typename Response>
 Task<Result<Response>> CallAuthority(AdminConnection& connection, Client& client,
                                      const Method<Request, Response>& method,
                                      Request request = {}) {
-  request.set_shard(ToInteger(kQuotaAuthorityShard));
-  const RpcClient rpc = connection.rpc();
-  co_return co_await CallShard(rpc, client.map_follower(), kQuotaAuthorityShard, method, request,
-                               {.timeout = kCallTimeout});
+  return CallShardAsAdmin(connection, client, kQuotaAuthorityShard, method, std::move(request),
+                          {.timeout = kCallTimeout});
 }
 
 Result<uint64_t> ParseCount(std::string_view text) {
@@ -136,20 +131,9 @@ Status CheckRemovalWasRequested(const pb::SetQuotaRequest& request,
 Task<Status> RunSet(AdminConnection& connection, Client& client, const SetArguments& arguments) {
   CO_ASSIGN_OR_RETURN(pb::SetQuotaRequest request, ParseLimits(arguments));
   const Credentials root;
-  const auto directory = co_await ResolvePath(client, root, arguments.path, /*should_follow=*/true);
-  if (!directory || !S_ISDIR(directory->mode())) {
-    co_return MakeError(ErrorCode::kInvalidArgument,
-                        "PATH={:?}, relative to the root of the file system: {}", arguments.path,
-                        directory ? "not a directory" : directory.error().message);
-  }
-  // In a mount's subdirectory, the user would expect "." to limit only that.
-  if (InodeId{directory->inode()} == kRootInodeId && arguments.path.starts_with('.')) {
-    co_return MakeError(ErrorCode::kInvalidArgument,
-                        "PATH={:?} is not relative to the working directory; to limit the whole "
-                        "file system, pass `/`",
-                        arguments.path);
-  }
-  request.set_quota_id(directory->inode());
+  CO_ASSIGN_OR_RETURN(const InodeId directory,
+                      co_await ResolveDirectoryArgument(client, root, arguments.path));
+  request.set_quota_id(ToInteger(directory));
   CO_RETURN_IF_ERROR(co_await CallAuthority(connection, client, kSetQuota, request));
   while (true) {
     CO_ASSIGN_OR_RETURN(const auto response,

@@ -15,7 +15,6 @@ const Counter kReadBytes("epochfs_client_read_bytes_total", "Bytes of successful
 
 constexpr uint64_t kMinReadaheadBytes = 128 * kKiB;
 constexpr uint64_t kMaxReadaheadBytes = 16 * kMiB;
-constexpr size_t kMaxOpenFileExtentCount = 256 * kKiB;
 constexpr uint64_t kMaxExportedReadaheadBytes = 2 * kMiB;
 constexpr uint32_t kPageGrowthFactor = 4;
 
@@ -37,11 +36,9 @@ Task<Result<BytesList>> FileReader::Read(std::shared_ptr<OpenFile> file, uint64_
   while (true) {
     CO_ASSIGN_OR_RETURN(const MappedRange range, co_await MapRange(*file, offset, length));
     const uint64_t content_version = inode.attributes.content_version();
-    ReadAhead(*file, offset, range);
-    auto data = co_await data_cache_.Read(range.extents, offset, range.end_offset, range.file_size);
+    auto data = co_await ReadMappedRange(inode.layout, file->readahead(), offset, range);
     if (data) {
-      activity_.GetTotals(file->opener().uid()).read_bytes += range.end_offset - offset;
-      kReadBytes.Increment(static_cast<double>(range.end_offset - offset));
+      RecordRead(file->opener().uid(), range.end_offset - offset);
       co_return data;
     }
     if (data.error().code != ErrorCode::kNotFound || failed_content_version == content_version) {
@@ -54,15 +51,36 @@ Task<Result<BytesList>> FileReader::Read(std::shared_ptr<OpenFile> file, uint64_
   }
 }
 
+Task<Result<BytesList>> FileReader::ReadMappedRange(const FileLayout& layout,
+                                                    OpenFile::Readahead& readahead, uint64_t offset,
+                                                    const MappedRange& range) {
+  ReadAhead(layout, readahead, offset, range);
+  return data_cache_.Read(range.extents, offset, range.end_offset, range.file_size);
+}
+
+void FileReader::RecordRead(uint32_t uid, uint64_t byte_count) {
+  activity_.GetTotals(uid).read_bytes += byte_count;
+  kReadBytes.Increment(static_cast<double>(byte_count));
+}
+
 Task<Result<uint64_t>> FileReader::Seek(std::shared_ptr<OpenFile> file, uint64_t offset,
                                         int whence) {
+  return SeekInRanges(
+      [this, file](uint64_t begin_offset, uint64_t length) {
+        return MapRange(*file, begin_offset, length);
+      },
+      offset, whence);
+}
+
+Task<Result<uint64_t>> FileReader::SeekInRanges(RangeMapper map_range, uint64_t offset,
+                                                int whence) {
   if (whence != SEEK_DATA && whence != SEEK_HOLE) {
     co_return MakeError(ErrorCode::kInvalidArgument, "whence={} is not SEEK_DATA or SEEK_HOLE",
                         whence);
   }
   // Doubling keeps the cost proportional to the distance to the result.
   for (uint64_t length = kMinReadaheadBytes;; length *= 2) {
-    CO_ASSIGN_OR_RETURN(const MappedRange range, co_await MapRange(*file, offset, length));
+    CO_ASSIGN_OR_RETURN(const MappedRange range, co_await map_range(offset, length));
     const bool is_at_end = range.end_offset >= range.file_size;
     if (whence == SEEK_DATA && !range.extents.empty()) co_return range.extents.front().offset();
     if (whence == SEEK_HOLE && offset < range.file_size) {
@@ -144,8 +162,8 @@ Task<Result<FileReader::MappedRange>> FileReader::MapRange(const OpenFile& file,
   }
 }
 
-void FileReader::ReadAhead(OpenFile& file, uint64_t offset, const MappedRange& range) {
-  OpenFile::Readahead& state = file.readahead();
+void FileReader::ReadAhead(const FileLayout& layout, OpenFile::Readahead& state, uint64_t offset,
+                           const MappedRange& range) {
   if (std::exchange(state.next_offset, range.end_offset) != offset) {
     state = {.next_offset = range.end_offset};
     return;
@@ -157,7 +175,6 @@ void FileReader::ReadAhead(OpenFile& file, uint64_t offset, const MappedRange& r
       {std::max({4 * state.window_bytes, 4 * (range.end_offset - offset), kMinReadaheadBytes}),
        kMaxReadaheadBytes, data_cache_.readahead_capacity_bytes() / 2});
   // Includes the part of this read that is not loaded yet, so that both share a storage request.
-  const FileLayout& layout = file.inode().layout;
   const uint64_t begin_offset = std::max(offset, state.end_offset);
   const uint64_t end_offset = std::min(range.end_offset + state.window_bytes, range.file_size);
   if (begin_offset >= end_offset) return;

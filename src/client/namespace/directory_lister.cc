@@ -70,11 +70,10 @@ DirectoryPage MergePages(std::deque<DirectoryPage>& pages) {
 
 }  // namespace
 
-Task<Result<DirectoryPage>> ReadDirectoryPage(ShardSessions& sessions, InodeCache& cache,
-                                              pb::ReadDirectoryRequest request) {
+Task<Result<DirectoryPage>> ReadPartitionPages(const pb::ReadDirectoryRequest& request,
+                                               std::vector<pb::DirectorySplit> splits,
+                                               PartitionReader send_request) {
   const InodeId directory{request.inode()};
-  std::vector<pb::DirectorySplit> splits = cache.splits().ListAllSplits(directory);
-  std::erase_if(splits, [](const auto& split) { return split.moved_cookie() < kMaxCookie; });
   splits.insert(splits.begin(), MakeRootSplit(directory));
   const size_t known_partition_count = splits.size();
 
@@ -87,12 +86,9 @@ Task<Result<DirectoryPage>> ReadDirectoryPage(ShardSessions& sessions, InodeCach
     partition_request.set_min_received_cookie(split.moved_cookie());
     partition_request.set_max_entry_count(kMaxPageEntryCount /
                                           std::max(known_partition_count, pages.size()));
-    CO_ASSIGN_OR_RETURN(auto reply,
-                        co_await sessions.GetSession(InodeId{split.partition()})
-                            .Query(metadata_methods::kReadDirectory, partition_request));
-    cache.ApplyListing(reply.message, reply.stamp);
-    CO_ASSIGN_OR_RETURN(page, DecodePage(reply.message, request.cookie()));
-    co_return reply.message.directory().splits();
+    CO_ASSIGN_OR_RETURN(auto response, co_await send_request(std::move(partition_request)));
+    CO_ASSIGN_OR_RETURN(page, DecodePage(response, request.cookie()));
+    co_return response.directory().splits();
   };
   const Status status = co_await VisitPartitions(std::move(splits), read_partition);
   if (HasErrorCode(status, ErrorCode::kStale) && pages.size() > 1) {
@@ -105,6 +101,21 @@ Task<Result<DirectoryPage>> ReadDirectoryPage(ShardSessions& sessions, InodeCach
   }
   CO_RETURN_IF_ERROR(status);
   co_return MergePages(pages);
+}
+
+Task<Result<DirectoryPage>> ReadDirectoryPage(ShardSessions& sessions, InodeCache& cache,
+                                              pb::ReadDirectoryRequest request) {
+  std::vector<pb::DirectorySplit> splits = cache.splits().ListAllSplits(InodeId{request.inode()});
+  std::erase_if(splits, [](const auto& split) { return split.moved_cookie() < kMaxCookie; });
+  const auto send_request =
+      [&](pb::ReadDirectoryRequest partition_request) -> Task<Result<pb::ReadDirectoryResponse>> {
+    CO_ASSIGN_OR_RETURN(auto reply,
+                        co_await sessions.GetSession(InodeId{partition_request.inode()})
+                            .Query(metadata_methods::kReadDirectory, partition_request));
+    cache.ApplyListing(reply.message, reply.stamp);
+    co_return std::move(reply.message);
+  };
+  co_return co_await ReadPartitionPages(request, std::move(splits), send_request);
 }
 
 }  // namespace epochfs

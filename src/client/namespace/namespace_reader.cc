@@ -42,6 +42,21 @@ const pb::Attributes* FindAtomicPass(std::span<const pb::Attributes> passes) {
 
 }  // namespace
 
+std::optional<Result<pb::GetXattrResponse>> FindXattrInAttributes(const Credentials& caller,
+                                                                  const pb::Attributes& attributes,
+                                                                  std::string_view name) {
+  pb::GetXattrResponse response;
+  if (IsAclName(name)) {
+    ASSIGN_OR_RETURN(*response.mutable_value(), GetAcl(attributes, name));
+    return response;
+  }
+  if (attributes.xattr_count() > 0 || !CheckAccess(caller, attributes, R_OK)) return std::nullopt;
+  ListAclNames(attributes, response);
+  if (name.empty()) return response;
+  return MakeError(ErrorCode::kNoAttribute, "inode={} has no attribute {:?}", attributes.inode(),
+                   name);
+}
+
 Task<Result<pb::Attributes>> NamespaceReader::Lookup(const Credentials& caller, InodeId parent,
                                                      std::string_view name, Freshness freshness) {
   CO_RETURN_IF_ERROR(ValidateName(name));
@@ -242,17 +257,12 @@ Task<Result<pb::GetXattrResponse>> NamespaceReader::GetXattr(const Credentials& 
     CO_ASSIGN_OR_RETURN(
         const pb::Attributes attributes,
         co_await GetAttributes(inode_id, Freshness::kDirectoryPermissions, caller.uid()));
-    pb::GetXattrResponse response;
-    CO_ASSIGN_OR_RETURN(*response.mutable_value(), GetAcl(attributes, name));
-    co_return response;
+    co_return *FindXattrInAttributes(caller, attributes, name);
   }
   const InodeReference inode = cache_.GetInode(inode_id);
-  if (co_await TryUseCacheAfterRenewal(*inode, Freshness::kDirectoryPermissions) &&
-      inode->attributes.xattr_count() == 0 && CheckAccess(caller, inode->attributes, R_OK)) {
-    pb::GetXattrResponse response;
-    ListAclNames(inode->attributes, response);
-    if (name.empty()) co_return response;
-    co_return MakeError(ErrorCode::kNoAttribute, "inode={} has no attribute {:?}", inode_id, name);
+  if (co_await TryUseCacheAfterRenewal(*inode, Freshness::kDirectoryPermissions)) {
+    if (auto response = FindXattrInAttributes(caller, inode->attributes, name))
+      co_return *std::move(response);
   }
   auto request = MakeInodeRequest<pb::GetXattrRequest>(caller, inode_id);
   request.set_name(std::string(name));

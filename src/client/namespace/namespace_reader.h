@@ -7,6 +7,11 @@
 
 namespace epochfs {
 
+// Returns the answer to a pb::GetXattrRequest if `attributes` determine it, as they do for an ACL.
+std::optional<Result<pb::GetXattrResponse>> FindXattrInAttributes(const Credentials& caller,
+                                                                  const pb::Attributes& attributes,
+                                                                  std::string_view name);
+
 // Answers namespace queries from the cache where a grant allows it, and otherwise from the shard.
 // Client has the contracts.
 class NamespaceReader {

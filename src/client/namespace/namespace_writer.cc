@@ -3,6 +3,7 @@
 #include "client/requests.h"
 #include "protocol/limits.h"
 #include "protocol/permissions.h"
+#include "protocol/snapshot_methods.h"
 
 namespace epochfs {
 
@@ -153,8 +154,11 @@ Task<Result<pb::Attributes>> NamespaceWriter::SendAttributes(InodeReference inod
   PendingMutation mutation(cache_, sessions_.GetSession(inode->id));
   mutation.DeclareChangedInode(inode);
   const bool is_allocation = request.changes().has_allocation();
-  const auto reply = co_await mutation.Send(
-      is_allocation ? metadata_methods::kAllocate : metadata_methods::kSetAttributes, request);
+  const auto& method = is_allocation ? metadata_methods::kAllocate
+                       : request.changes().has_is_excluded_from_snapshots()
+                           ? kSetSnapshotExclusion
+                           : metadata_methods::kSetAttributes;
+  const auto reply = co_await mutation.Send(method, request);
   // After EOPNOTSUPP, posix_fallocate would write zeros over the writes of other clients.
   if (is_allocation && HasErrorCode(reply, ErrorCode::kUnsupported)) {
     co_return MakeError(ErrorCode::kIo,

@@ -135,6 +135,19 @@ Task<std::optional<std::vector<std::string>>> ReadPathNames(CallingThread& reque
   co_return names;
 }
 
+Task<bool> IsCreatingName(CallingThread& request, std::string_view name) {
+  const SystemCall call = co_await ReadSystemCallOrUnknown(request, InodeId{});
+  const PathCall* path_call = FindPathCall(call);
+  if (path_call == nullptr) co_return false;
+  const bool is_rename = MayBeRename(call);
+  if (!is_rename && path_call->effect != Effect::kCreate && !MayCreateFile(call)) co_return false;
+  const auto paths = co_await ReadPaths(request, *path_call, call, kRequiredPathReadTimeout);
+  if (!paths) co_return false;
+  // `mv DIRECTORY NAME/` first tries a rename to that path.
+  const std::filesystem::path& path = is_rename ? paths->back() : paths->front();
+  co_return (is_rename || path.has_filename() ? path : path.parent_path()).filename() == name;
+}
+
 Task<bool> MayResolveParentEntry(CallingThread& request, const SystemCall& call) {
   const PathCall* path_call = FindPathCall(call);
   if (path_call == nullptr || request.thread().has_found_symlink) co_return true;

@@ -23,6 +23,9 @@ bool MayCreateFile(const SystemCall& call);
 Task<std::optional<std::vector<std::string>>> ReadPathNames(CallingThread& request,
                                                             SystemCall call);
 
+// Returns whether the request's call would create `name` as the last component of a path.
+Task<bool> IsCreatingName(CallingThread& request, std::string_view name);
+
 // Returns false only if `call` certainly follows no "..".
 Task<bool> MayResolveParentEntry(CallingThread& request, const SystemCall& call);
 

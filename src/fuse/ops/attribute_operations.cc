@@ -284,19 +284,6 @@ Status CheckXattrNamespace(std::string_view name) {
   return MakeError(ErrorCode::kUnsupported, "unsupported xattr name={}", name);
 }
 
-// A `buffer_size` of 0 asks for the size of `value`.
-Status ReplyWithXattr(Request& request, std::string_view value, size_t buffer_size) {
-  if (buffer_size == 0) {
-    request.Reply(fuse_reply_xattr, value.size());
-  } else if (buffer_size >= value.size()) {
-    request.Reply(fuse_reply_buf, value.data(), value.size());
-  } else {
-    return MakeError(ErrorCode::kOutOfRange, "size={} exceeds buffer_size={}", value.size(),
-                     buffer_size);
-  }
-  return {};
-}
-
 // The kernel also sends this request for a permission check, between the other requests of a call.
 Task<Status> ReplyWithAcl(Request& request, KernelNode node, std::string name, size_t buffer_size) {
   MountState& mount = request.mount();
@@ -365,9 +352,7 @@ Task<Status> ListXattrs(Request& request, KernelNode node, size_t buffer_size) {
   auto names = co_await request.client().ListXattrs(request.caller(), node.inode());
   if (HasErrorCode(names, ErrorCode::kStale) && HadNoXattrs(request, node)) names.emplace();
   CO_RETURN_IF_ERROR(names);
-  std::string list;
-  for (const std::string& name : *names) list.append(name).push_back('\0');
-  co_return ReplyWithXattr(request, list, buffer_size);
+  co_return ReplyWithXattrNames(request, *names, buffer_size);
 }
 
 Task<Status> SetXattr(Request& request, KernelNode node, std::string name, const char* data,
@@ -380,6 +365,25 @@ Task<Status> RemoveXattr(Request& request, KernelNode node, std::string name) {
 }
 
 }  // namespace
+
+Status ReplyWithXattr(Request& request, std::string_view value, size_t buffer_size) {
+  if (buffer_size == 0) {
+    request.Reply(fuse_reply_xattr, value.size());
+  } else if (buffer_size >= value.size()) {
+    request.Reply(fuse_reply_buf, value.data(), value.size());
+  } else {
+    return MakeError(ErrorCode::kOutOfRange, "size={} exceeds buffer_size={}", value.size(),
+                     buffer_size);
+  }
+  return {};
+}
+
+Status ReplyWithXattrNames(Request& request, std::span<const std::string> names,
+                           size_t buffer_size) {
+  std::string list;
+  for (const std::string& name : names) list.append(name).push_back('\0');
+  return ReplyWithXattr(request, list, buffer_size);
+}
 
 void BindAttributeOperations(fuse_lowlevel_ops& operations) {
   BindHandler<GetAttributes>(operations.getattr, "getattr");

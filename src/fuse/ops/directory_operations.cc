@@ -1,6 +1,7 @@
 #include <algorithm>
 #include <span>
 
+#include "client/snapshots/node_queries.h"
 #include "fuse/ops/operations.h"
 #include "protocol/permissions.h"
 
@@ -43,7 +44,7 @@ Task<Status> OpenDirectory(Request& request, KernelNode node, fuse_file_info* /*
     const auto stream =
         std::make_shared<DirectoryStream>(DirectoryStream{.directory = node.inode()});
     mount.directory_streams.emplace(file_info.fh, stream);
-    mount.open_directories.emplace(file_info.fh, node);
+    if (!node.is_snapshot()) mount.open_directories.emplace(file_info.fh, node);
     request.thread().directory_stream = stream;
   }
   co_return {};
@@ -55,13 +56,23 @@ Task<Status> CloseDirectory(Request& request, fuse_ino_t /*inode*/, fuse_file_in
   co_return {};
 }
 
-Task<Result<DirectoryPage>> FetchPage(Request& request, InodeId directory, uint64_t cookie,
+Task<Result<DirectoryPage>> FetchPage(Request& request, KernelNode node, uint64_t cookie,
                                       bool should_prefetch) {
   // The kernel checked the permission at open, and a later chmod does not affect the descriptor.
   const Credentials caller = MakePrivilegedCredentials(request.caller().uid());
-  auto page = co_await request.client().ReadDirectory(
-      caller, directory, cookie > kDotDotCookie ? cookie : 0, should_prefetch);
-  if (HasErrorCode(page, ErrorCode::kStale)) co_return DirectoryPage{.is_end = true};
+  InodeId directory = node.inode();
+  Node source{.inode = directory};
+  if (node.is_snapshot()) {
+    source = request.mount().snapshot_nodes.GetNode(node);
+    CO_ASSIGN_OR_RETURN(const auto attributes,
+                        co_await request.client().snapshots().GetAttributes(source));
+    directory = InodeId{attributes.inode()};
+    should_prefetch = true;  // It needs no grants.
+  }
+  auto page = co_await ReadNodeDirectory(request.client(), caller, source,
+                                         cookie > kDotDotCookie ? cookie : 0, should_prefetch);
+  if (HasErrorCode(page, ErrorCode::kStale) && source.is_live())
+    co_return DirectoryPage{.is_end = true};
   if (page && cookie < kDotDotCookie) {
     page->entries.insert(page->entries.begin(), {{".", directory, S_IFDIR, kDotCookie},
                                                  {"..", page->parent, S_IFDIR, kDotDotCookie}});
@@ -69,13 +80,13 @@ Task<Result<DirectoryPage>> FetchPage(Request& request, InodeId directory, uint6
   co_return page;
 }
 
-Task<Status> ReadDirectory(Request& request, fuse_ino_t inode, size_t buffer_size, uint64_t cookie,
+Task<Status> ReadDirectory(Request& request, KernelNode node, size_t buffer_size, uint64_t cookie,
                            fuse_file_info* file_info) {
   const std::shared_ptr<DirectoryStream> stream =
       request.mount().directory_streams.at(file_info->fh);
   if (!stream->CoversCookie(cookie)) {
-    CO_ASSIGN_OR_RETURN(
-        stream->page, co_await FetchPage(request, InodeId{inode}, cookie, stream->should_prefetch));
+    CO_ASSIGN_OR_RETURN(stream->page,
+                        co_await FetchPage(request, node, cookie, stream->should_prefetch));
     stream->page_cookie = cookie;
   }
   const MutableBytes buffer(buffer_size);

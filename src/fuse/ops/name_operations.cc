@@ -7,6 +7,7 @@
 #include "fuse/names/rename_lookups.h"
 #include "fuse/names/restarted_create.h"
 #include "fuse/ops/operations.h"
+#include "fuse/snapshots/snapshot_operations.h"
 
 namespace epochfs::fuse {
 namespace {
@@ -81,6 +82,10 @@ Task<Status> LookUpName(Request& request, KernelNode parent, std::string name) {
   RecordLookupDuringListing(request, parent.inode());
   request.lookup_history().BeginLookup(parent, name, mount.reported_attributes.sequence());
   auto attributes = co_await FindUsableEntry(request, parent, name);
+  if (name == kSnapshotListName && HasErrorCode(attributes, ErrorCode::kNotFound)) {
+    CO_ASSIGN_OR_RETURN(const bool has_replied, co_await TryReplyWithSnapshotList(request, parent));
+    if (has_replied) co_return {};
+  }
   if (request.thread().create_conflict)
     co_await ApplyCreateConflict(request, parent.inode(), name, attributes);
   const KernelNode file =

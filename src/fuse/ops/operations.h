@@ -21,6 +21,10 @@ void InterceptRefreshRequests(fuse_lowlevel_ops& operations);
 void BindHiddenOperations(fuse_lowlevel_ops& operations);
 
 void ReplyWithData(Request& request, BytesList data, bool allows_threaded_reply);
+// A `buffer_size` of 0 asks for the size of the reply.
+Status ReplyWithXattr(Request& request, std::string_view value, size_t buffer_size);
+Status ReplyWithXattrNames(Request& request, std::span<const std::string> names,
+                           size_t buffer_size);
 
 // If the calling thread is listing `parent`, makes the rest of that listing prefetch attributes.
 void RecordLookupDuringListing(Request& request, InodeId parent);

@@ -1,0 +1,56 @@
+// Reads snapshots, which each directory shows as `.snapshots/NAME`. A `node` here is never live.
+//
+// The operations behave as those of Client, except that open files outlast an eviction. They fail
+// with kStale once the deletion of their snapshot has returned, whatever is cached.
+#pragma once
+
+#include <memory>
+#include <string>
+
+#include "base/bytes.h"
+#include "client/snapshots/node.h"
+#include "runtime/task.h"
+
+namespace epochfs {
+
+class InstanceSupervisor;
+
+class SnapshotBrowser {
+ public:
+  explicit SnapshotBrowser(InstanceSupervisor& supervisor);
+  ~SnapshotBrowser();
+
+  // Returns the snapshot list of a live `directory` that has no entry of that name. Fails with
+  // kNotFound for a directory that is in no snapshot, so that programs which copy a real
+  // `.snapshots` into a new tree see no conflict. The root has a list from feature level 2 on.
+  Task<Result<FoundNode>> FindList(InodeId directory);
+  Task<Result<FoundNode>> Lookup(const Credentials& caller, Node parent, std::string_view name);
+  Task<Result<pb::Attributes>> GetAttributes(Node node);
+  // The inode ids of the result are only for st_ino.
+  Task<Result<DirectoryPage>> ReadDirectory(const Credentials& caller, Node directory,
+                                            uint64_t cookie, bool should_prefetch);
+  Task<Result<std::string>> ReadSymlink(Node node);
+  // An empty `name` lists the names.
+  Task<Result<pb::GetXattrResponse>> GetXattr(const Credentials& caller, Node node,
+                                              std::string_view name);
+
+  // Client passes such handles on to the methods below.
+  static bool IsSnapshotFile(FileHandle file) { return (ToInteger(file) & kHandleBit) != 0; }
+  // Fails with kReadOnly if `flags` would allow or make a change.
+  Task<Result<OpenedFile>> Open(const Credentials& caller, Node node, int flags);
+  Status Close(FileHandle file);
+  Result<Node> GetNode(FileHandle file) const;
+  Task<Result<pb::Attributes>> GetOpenFileAttributes(FileHandle file);
+  Task<Result<BytesList>> Read(FileHandle file, uint64_t offset, uint64_t length);
+  Task<Result<uint64_t>> Seek(FileHandle file, uint64_t offset, int whence);
+  // An exclusive lock fails with kReadOnly, so a shared one never has a conflict.
+  Task<Status> SetLock(FileHandle file, pb::FileLock::Type type);
+
+ private:
+  static constexpr uint64_t kHandleBit = uint64_t{1} << 62;
+
+  struct State;
+  std::unique_ptr<State> state_;
+};
+
+}  // namespace epochfs

@@ -1,0 +1,40 @@
+#include "client/snapshots/snapshot_catalog.h"
+
+#include <algorithm>
+
+#include "client/requests.h"
+
+namespace epochfs {
+
+Task<Result<SnapshotCatalog::Listing>> SnapshotCatalog::FetchListing(ClientInstance& instance) {
+  // The callers that wait here share the next request.
+  const uint64_t previous_request_count = request_count_;
+  const Semaphore::Permit permit = co_await fetch_mutex_.Acquire();
+  if (listing_request_number_ > previous_request_count) co_return listing_;
+  const uint64_t request_number = ++request_count_;
+  auto request = MakeUserRequest<pb::EmptyRequest>(kUnattributedUid);
+  auto reply = co_await instance.sessions().GetSession(kRootInodeId).Query(kFindSnapshots, request);
+  // A server of 0.2.0 lacks the method, and its cluster has no snapshots.
+  if (HasErrorCode(reply, ErrorCode::kUnsupported)) reply = Reply<pb::FindSnapshotsResponse>();
+  CO_RETURN_IF_ERROR(reply);
+  expiry_ = reply->stamp.start_time + Duration(reply->message.lease_ns());
+  listing_request_number_ = request_number;
+  co_return listing_ = std::make_shared<pb::FindSnapshotsResponse>(std::move(reply->message));
+}
+
+Task<Result<SnapshotCatalog::Listing>> SnapshotCatalog::GetListing(ClientInstance& instance) {
+  if (instance.context().runtime.GetTime() < expiry_) co_return listing_;
+  co_return co_await FetchListing(instance);
+}
+
+Task<Result<uint32_t>> SnapshotCatalog::GetSlot(ClientInstance& instance, uint64_t snapshot_id) {
+  CO_ASSIGN_OR_RETURN(const Listing listing, co_await GetListing(instance));
+  const auto& snapshots = listing->snapshots();
+  const auto snapshot =
+      std::partition_point(snapshots.begin(), snapshots.end(),
+                           [&](const pb::Snapshot& other) { return other.id() < snapshot_id; });
+  if (snapshot != snapshots.end() && snapshot->id() == snapshot_id) co_return snapshot->slot();
+  co_return MakeError(ErrorCode::kStale, "snapshot_id={} was deleted", snapshot_id);
+}
+
+}  // namespace epochfs
