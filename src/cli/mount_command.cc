@@ -33,6 +33,7 @@ struct MountArguments {
   // Several mounts need not share this, because the kernel reclaims the cache under pressure.
   uint64_t cache_size = sysconf(_SC_PHYS_PAGES) * sysconf(_SC_PAGESIZE) / 2 / kMiB * kMiB;
   uint32_t retry_seconds = 0;
+  bool are_clones_enabled = kAreClonesEnabledByDefault;
   std::string metrics_address;
   std::string log_path = "/dev/null";
   std::vector<std::string> options;
@@ -56,6 +57,8 @@ Status ApplyOptions(MountArguments& arguments) {
       }
     } else if (name == "metrics-address") {
       arguments.metrics_address = value;
+    } else if (option == "clones" || option == "noclones") {
+      arguments.are_clones_enabled = option == "clones";
     } else if (name == "log-file") {
       arguments.log_path = value;
     } else if (std::ranges::count(kFstabOptions, name) == 0) {
@@ -141,6 +144,7 @@ Task<Status> RunClient(SystemRuntime& runtime, const MountArguments& arguments,
                                             {.mount_point = arguments.mount_point,
                                              .root_inode = *root_inode,
                                              .fuse_options = arguments.options,
+                                             .are_clones_enabled = arguments.are_clones_enabled,
                                              .on_mounted = on_mounted},
                                             terminated.Wait());
   scope.Cancel();
@@ -182,7 +186,7 @@ void AddMountCommand(Command root) {
       .AddOption(
           "-o,--options", &arguments.options,
           "Mount options, such as ro or allow_other, and config=, subdir=, log-file=, cache-size=, "
-          "retry-seconds= and metrics-address=")
+          "retry-seconds=, metrics-address=, clones and noclones")
       .SetOneArgumentPerUse();
 }
 

@@ -2,6 +2,7 @@
 
 #include <unistd.h>
 
+#include "client/files/file_cloner.h"
 #include "client/files/file_locks.h"
 #include "client/instance_supervisor.h"
 #include "client/requests.h"
@@ -306,6 +307,25 @@ Task<Result<uint64_t>> Client::Write(FileHandle file, std::optional<uint64_t> of
       [=, data = std::move(data)](ClientInstance& instance, const FilePointer& open_file) {
         return instance.file_writer().Write(
             open_file, writer != nullptr ? *writer : open_file->opener(), offset, data, condition);
+      }));
+}
+
+Task<Result<uint64_t>> Client::CloneRange(const Credentials& writer, FilePosition source,
+                                          FilePosition target, uint64_t length,
+                                          uint64_t min_length) {
+  if (map_follower().map().feature_level() < FeatureLevel::kLevel2) co_return 0;
+  const auto map_live_source = [=](ClientInstance& instance, const FilePointer& open_file) {
+    return MapLiveCloneSource(instance, open_file, source.offset, length);
+  };
+  CO_ASSIGN_OR_RETURN(
+      const auto range,
+      co_await (SnapshotBrowser::IsSnapshotFile(source.file)
+                    ? snapshots_->MapCloneSource(source.file, source.offset, length)
+                    : supervisor_->RunQuery(BindFile(*supervisor_, source.file, map_live_source))));
+  if (range.end_offset - source.offset < min_length) co_return 0;
+  co_return co_await supervisor_->RunFileMutation(BindFile(
+      *supervisor_, target.file, [&](ClientInstance& instance, const FilePointer& open_file) {
+        return CloneMappedRange(instance, open_file, writer, target.offset, range, source.offset);
       }));
 }
 

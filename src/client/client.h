@@ -157,6 +157,11 @@ class Client {
   Task<Result<uint64_t>> Write(FileHandle file, std::optional<uint64_t> offset, WriteData data,
                                WriteCondition condition = WriteCondition::kNone,
                                const Credentials* writer = nullptr);
+  // Has the effect of a Read and a Write of a prefix of the range, but shares the source's extents.
+  // Returns that prefix's length, or 0 if the caller must copy the next bytes instead, as it must
+  // if fewer than `min_length` are left. The target must not have a page grant.
+  Task<Result<uint64_t>> CloneRange(const Credentials& writer, FilePosition source,
+                                    FilePosition target, uint64_t length, uint64_t min_length = 1);
   // `whence` is SEEK_DATA or SEEK_HOLE.
   Task<Result<uint64_t>> Seek(FileHandle file, uint64_t offset, int whence);
   // Returns all extents in ascending order.

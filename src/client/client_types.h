@@ -122,6 +122,18 @@ enum class WriteCondition : uint8_t {
   kAtEndOfExclusiveStream,
 };
 
+struct FilePosition {
+  FileHandle file{};
+  uint64_t offset = 0;
+};
+
+// The mapping of a range at one moment.
+struct MappedRange {
+  uint64_t end_offset = 0;  // At most the file size, and at least the range's offset.
+  uint64_t file_size = 0;
+  std::vector<pb::Extent> extents;
+};
+
 struct OpenedFile {
   FileHandle handle{};
   pb::Attributes attributes;

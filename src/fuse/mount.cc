@@ -88,6 +88,7 @@ Task<Status> ServeMount(SystemRuntime& runtime, Client& client, MountOptions opt
   mount.io_uring_tracker = fuse::IoUringTracker(features.io_uring);
   mount.page_cache.set_should_reference_loads(features.drops_pages_during_writeback);
   mount.mount_point = options.mount_point;
+  mount.are_clones_enabled = options.are_clones_enabled;
   mount.has_write_privileges = fuse::CheckWritePrivileges().has_value();
   // The kernel's root keeps its first node, so a lookup that finds it elsewhere gets another one.
   CO_ASSIGN_OR_RETURN(

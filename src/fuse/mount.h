@@ -14,10 +14,16 @@
 
 namespace epochfs {
 
+// With clones, `cp` of a large file takes milliseconds and no space. They are off because plain
+// `cp` reaches them, and a wrong reference count loses data. Turn them on once an independent fault
+// test has failed to break them. See journal/clones.md.
+inline constexpr bool kAreClonesEnabledByDefault = false;
+
 struct MountOptions {
   std::string mount_point;                // Absolute.
   InodeId root_inode = kRootInodeId;      // The directory that appears at the mount point.
   std::vector<std::string> fuse_options;  // Such as "ro" or "allow_other".
+  bool are_clones_enabled = kAreClonesEnabledByDefault;
   std::function<void()> on_mounted;
 };
 

@@ -68,6 +68,7 @@ struct MountState {
   std::filesystem::path mount_point;
   dev_t device = 0;
   bool has_write_privileges = false;  // Without them, no change and no writable open is admitted.
+  bool are_clones_enabled = false;
   ReplyTable reply_table;
   TableResponder table_responder{reply_table, GetProcInspector(), mount_point};
   DirectoryGate directory_gate{runtime};

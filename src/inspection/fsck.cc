@@ -6,6 +6,7 @@
 
 #include "inspection/link_checker.h"
 #include "inspection/replica_verifier.h"
+#include "inspection/share_checker.h"
 #include "inspection/whole_inode_source.h"
 #include "runtime/for_each.h"
 #include "stream/extent_map.h"
@@ -148,7 +149,8 @@ Task<Status> Checker::VerifyReplicas(InodeSummary& summary) {
 Task<Status> CheckFileSystem(InodeSource& source, const RpcClient& rpc, MapFollower& map_follower,
                              FsckReport& report) {
   Checker checker(source, rpc, map_follower, report);
-  co_return co_await checker.CheckAllShards();
+  CO_RETURN_IF_ERROR(co_await checker.CheckAllShards());
+  co_return co_await CheckSharedSegments(rpc, map_follower, report);
 }
 
 }  // namespace epochfs

@@ -12,6 +12,9 @@ void ActiveShard::RegisterMethods(const ShardRoutes<ActiveShard>& routes) {
   LockService::RegisterMethods(routes.Select(&ActiveShard::lock_service_));
   MountRefreshService::RegisterMethods(routes.Select(&ActiveShard::mount_refresh_service_));
   SegmentReferenceService::RegisterMethods(routes.Select(&ActiveShard::segment_reference_service_));
+  ShareAuthority::RegisterMethods(routes.Select(&ActiveShard::share_authority_));
+  ShareHolder::RegisterMethods(routes.Select(&ActiveShard::share_holder_));
+  CloneService::RegisterMethods(routes.Select(&ActiveShard::clone_service_));
   SpaceUsageService::RegisterMethods(routes.Select(&ActiveShard::space_usage_service_));
   NamespaceService::RegisterMethods(routes.Select(&ActiveShard::namespace_service_));
   QuotaService::RegisterMethods(routes.Select(&ActiveShard::quota_service_));
@@ -25,6 +28,7 @@ void ActiveShard::RegisterMethods(const ShardRoutes<ActiveShard>& routes) {
 
 Task<Status> ActiveShard::Start() {
   CO_RETURN_IF_ERROR(co_await cuts_.LoadCuts());
+  CO_RETURN_IF_ERROR(co_await share_recovery_.Start());
   CO_RETURN_IF_ERROR(co_await feed_service_.Start());
   CO_RETURN_IF_ERROR(co_await sessions_.LoadSessions());
   CO_RETURN_IF_ERROR(co_await streams_.LoadWriteGrants(sessions_));
@@ -45,6 +49,8 @@ Task<Status> ActiveShard::Start() {
   background_tasks_.Spawn(cut_purger_.Run());
   background_tasks_.Spawn(exclusion_checker_.Run());
   background_tasks_.Spawn(coder_.Run());
+  background_tasks_.Spawn(share_authority_.RunAudits());
+  background_tasks_.Spawn(share_holder_.Run());
   background_tasks_.Spawn(pool_usage_.Run());
   background_tasks_.Spawn(CountExistingInodes(shard_));
   co_return Status{};

@@ -1,6 +1,8 @@
 #pragma once
 
 #include "feed/server/feed_service.h"
+#include "metadata/clones/clone_service.h"
+#include "metadata/clones/share_recovery.h"
 #include "metadata/coding/segment_coder.h"
 #include "metadata/files/extent_purger.h"
 #include "metadata/files/file_service.h"
@@ -71,6 +73,12 @@ class ActiveShard : public ShardServices {
   LockService lock_service_{shard_.runtime, inodes_, sessions_,
                             executor_,      locks_,  capabilities_.holder_checks()};
   MountRefreshService mount_refresh_service_{shard_.runtime, inodes_, capabilities_, executor_};
+  ShareAuthority share_authority_{shard_, inodes_, deletions_};
+  ShareHolder share_holder_{shard_};
+  ShareRecovery share_recovery_{shard_, share_authority_, share_holder_};
+  CloneService clone_service_{shard_,
+                              {inodes_, capabilities_, executor_, files_, deletions_, allowances_,
+                               compactor_, share_authority_, share_holder_}};
   SegmentReferenceService segment_reference_service_{shard_, inodes_};
   NamespaceService namespace_service_{shard_,        inodes_, executor_,
                                       capabilities_, files_,  allowances_};

@@ -28,6 +28,8 @@ class ClusterSimulation {
   void EnableMembershipChanges() { should_change_membership_ = true; }
   // Adds files whose segments are coded at once.
   void EnableCoding();
+  // Makes about half of the steps clone files.
+  void EnableClones() { AddCloneWorkloads({simulator_, feed_}, workloads_); }
 
  private:
   void CheckAuditEvent(const SimulatedProcess& process, const AuditEvent& event);

@@ -51,6 +51,8 @@ using Workloads = std::vector<std::unique_ptr<Workload>>;
 
 // Overwrites, truncations, appends, extended attributes and replacement by rename.
 void AddContentWorkloads(Workload::Context context, Workloads& workloads);
+// Clones of files that are being overwritten and removed.
+void AddCloneWorkloads(Workload::Context context, Workloads& workloads);
 // Creation, hard links, renames, removal and locks.
 void AddCodedFileWorkloads(Workload::Context context, Workloads& workloads);
 void AddNamespaceWorkloads(Workload::Context context, Workloads& workloads);

@@ -32,6 +32,29 @@ Task<Result<std::string>> ReadFile(Client& client, FileHandle file, uint64_t off
   co_return std::string(Concatenate(data).view());
 }
 
+Task<Result<uint64_t>> CloneFile(Client& client, std::string source_path, std::string target_path) {
+  CO_ASSIGN_OR_RETURN(const FileHandle source,
+                      co_await OpenFileHandle(client, source_path, O_RDONLY));
+  const absl::Cleanup close_source = [&] { std::ignore = client.Close(source); };
+  CO_ASSIGN_OR_RETURN(const FileHandle target,
+                      co_await OpenFileHandle(client, target_path, O_WRONLY | O_CREAT | O_TRUNC));
+  const absl::Cleanup close_target = [&] { std::ignore = client.Close(target); };
+  uint64_t cloned_bytes = 0;
+  for (uint64_t offset = 0;;) {
+    CO_ASSIGN_OR_RETURN(
+        uint64_t length,
+        co_await client.CloneRange(GetSuperuser(), {source, offset}, {target, offset}, UINT32_MAX));
+    cloned_bytes += length;
+    if (length == 0) {
+      CO_ASSIGN_OR_RETURN(const BytesList data, co_await client.Read(source, offset, 16 * kMiB));
+      length = GetTotalSize(data);
+      if (length == 0) co_return cloned_bytes;
+      CO_RETURN_IF_ERROR(co_await client.Write(target, offset, Concatenate(data)));
+    }
+    offset += length;
+  }
+}
+
 Task<Result<FileHandle>> OpenFileHandle(Client& client, std::string path, int flags) {
   CO_ASSIGN_OR_RETURN(const OpenedFile file,
                       co_await OpenPath(client, GetSuperuser(), path, flags));

@@ -15,6 +15,8 @@ Task<Status> WriteFile(Client& client, std::string path, std::string content);
 Task<Result<std::string>> ReadFile(Client& client, std::string path);
 Task<Result<std::string>> ReadFile(Client& client, FileHandle file, uint64_t offset = 0,
                                    uint64_t length = UINT64_MAX);
+// Creates or replaces `target_path` as `cp` does, and returns the number of cloned bytes.
+Task<Result<uint64_t>> CloneFile(Client& client, std::string source_path, std::string target_path);
 Task<Result<FileHandle>> OpenFileHandle(Client& client, std::string path, int flags);
 Task<Result<pb::Attributes>> StatPath(Client& client, std::string path);
 Task<Result<InodeId>> MakeDirectory(Client& client, std::string path);

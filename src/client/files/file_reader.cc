@@ -126,12 +126,11 @@ std::vector<CachedRange> FileReader::ExportCachedRanges(const OpenFile& file, ui
 
 void FileReader::RecordExportedReads(OpenFile& file, uint64_t byte_count, uint64_t end_offset) {
   file.readahead().next_offset = end_offset;
-  activity_.GetTotals(file.opener().uid()).read_bytes += byte_count;
-  kReadBytes.Increment(static_cast<double>(byte_count));
+  RecordRead(file.opener().uid(), byte_count);
 }
 
-Task<Result<FileReader::MappedRange>> FileReader::MapRange(const OpenFile& file, uint64_t offset,
-                                                           uint64_t length) {
+Task<Result<MappedRange>> FileReader::MapRange(const OpenFile& file, uint64_t offset,
+                                               uint64_t length) {
   CachedInode& inode = file.inode();
   if (inode.layout.committed_extent_count() > kMaxOpenFileExtentCount)
     inode.layout.ClearCommittedExtents();

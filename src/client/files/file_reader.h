@@ -12,13 +12,6 @@ namespace epochfs {
 // The read path of one instance. Client has the contracts.
 class FileReader {
  public:
-  // The mapping of a range at one moment.
-  struct MappedRange {
-    uint64_t end_offset = 0;  // At most the file size, and at least the range's offset.
-    uint64_t file_size = 0;
-    std::vector<pb::Extent> extents;
-  };
-
   using RangeMapper = std::function<Task<Result<MappedRange>>(uint64_t offset, uint64_t length)>;
 
   static constexpr size_t kMaxOpenFileExtentCount = 256 * kKiB;
@@ -36,6 +29,7 @@ class FileReader {
   std::vector<CachedRange> ExportCachedRanges(const OpenFile& file, uint64_t offset,
                                               uint64_t length);
   void RecordExportedReads(OpenFile& file, uint64_t byte_count, uint64_t end_offset);
+  Task<Result<MappedRange>> MapRange(const OpenFile& file, uint64_t offset, uint64_t length);
 
   // The steps that the files of snapshots share. ReadMappedRange fails like DataCache::Read.
   Task<Result<BytesList>> ReadMappedRange(const FileLayout& layout, OpenFile::Readahead& readahead,
@@ -44,7 +38,6 @@ class FileReader {
   static Task<Result<uint64_t>> SeekInRanges(RangeMapper map_range, uint64_t offset, int whence);
 
  private:
-  Task<Result<MappedRange>> MapRange(const OpenFile& file, uint64_t offset, uint64_t length);
   void ReadAhead(const FileLayout& layout, OpenFile::Readahead& state, uint64_t offset,
                  const MappedRange& range);
 

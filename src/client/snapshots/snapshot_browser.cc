@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <unistd.h>
 
+#include "client/files/file_cloner.h"
 #include "client/instance_supervisor.h"
 #include "client/snapshots/snapshot_file.h"
 #include "client/snapshots/snapshot_list.h"
@@ -43,6 +44,13 @@ struct SnapshotBrowser::State {
   Result<std::shared_ptr<SnapshotFile>> FindFile(FileHandle handle) const {
     if (const auto entry = files.find(handle); entry != files.end()) return entry->second;
     return MakeError(ErrorCode::kBadDescriptor, "handle={} is not open", handle);
+  }
+
+  Task<Result<MappedRange>> MapRange(FileHandle handle, uint64_t offset, uint64_t length) {
+    CO_ASSIGN_OR_RETURN(const auto file, FindFile(handle));
+    co_return co_await RunOnSnapshot(file->node(), file->uid(), [&](SnapshotNamespace& snapshot) {
+      return file->MapRange(snapshot, offset, length);
+    });
   }
 
   InstanceSupervisor& supervisor;
@@ -161,13 +169,14 @@ Task<Result<BytesList>> SnapshotBrowser::Read(FileHandle file, uint64_t offset, 
 }
 
 Task<Result<uint64_t>> SnapshotBrowser::Seek(FileHandle file, uint64_t offset, int whence) {
-  CO_ASSIGN_OR_RETURN(const auto open_file, state_->FindFile(file));
-  co_return co_await state_->RunOnSnapshot(
-      open_file->node(), open_file->uid(), [&](SnapshotNamespace& snapshot) {
-        return FileReader::SeekInRanges(
-            std::bind_front(&SnapshotFile::MapRange, open_file, std::ref(snapshot)), offset,
-            whence);
-      });
+  return FileReader::SeekInRanges(std::bind_front(&State::MapRange, state_.get(), file), offset,
+                                  whence);
+}
+
+Task<Result<MappedRange>> SnapshotBrowser::MapCloneSource(FileHandle file, uint64_t offset,
+                                                          uint64_t length) {
+  return epochfs::MapCloneSource(std::bind_front(&State::MapRange, state_.get(), file), offset,
+                                 length);
 }
 
 Task<Status> SnapshotBrowser::SetLock(FileHandle file, pb::FileLock::Type type) {

@@ -43,6 +43,8 @@ class SnapshotBrowser {
   Task<Result<pb::Attributes>> GetOpenFileAttributes(FileHandle file);
   Task<Result<BytesList>> Read(FileHandle file, uint64_t offset, uint64_t length);
   Task<Result<uint64_t>> Seek(FileHandle file, uint64_t offset, int whence);
+  // See client/files/file_cloner.h.
+  Task<Result<MappedRange>> MapCloneSource(FileHandle file, uint64_t offset, uint64_t length);
   // An exclusive lock fails with kReadOnly, so a shared one never has a conflict.
   Task<Status> SetLock(FileHandle file, pb::FileLock::Type type);
 

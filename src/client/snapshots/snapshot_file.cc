@@ -10,9 +10,9 @@ SnapshotFile::SnapshotFile(Node node, const pb::InodeState& state, uint32_t uid)
   layout_.AddCommittedExtents(state);
 }
 
-Task<Result<FileReader::MappedRange>> SnapshotFile::MapRange(SnapshotNamespace& snapshot,
-                                                             uint64_t offset, uint64_t length) {
-  if (offset >= size_) co_return FileReader::MappedRange{.end_offset = offset, .file_size = size_};
+Task<Result<MappedRange>> SnapshotFile::MapRange(SnapshotNamespace& snapshot, uint64_t offset,
+                                                 uint64_t length) {
+  if (offset >= size_) co_return MappedRange{.end_offset = offset, .file_size = size_};
   co_await snapshot.instance().context().map_follower.WaitForEpoch(barrier_epoch_);
   if (layout_.committed_extent_count() > FileReader::kMaxOpenFileExtentCount)
     layout_.ClearCommittedExtents();
@@ -24,9 +24,9 @@ Task<Result<FileReader::MappedRange>> SnapshotFile::MapRange(SnapshotNamespace& 
                         co_await snapshot.FetchExtents(node_.inode, unknown_offset));
     layout_.AddCommittedExtents(page);
   }
-  co_return FileReader::MappedRange{.end_offset = end_offset,
-                                    .file_size = size_,
-                                    .extents = layout_.FindExtents(offset, end_offset - offset)};
+  co_return MappedRange{.end_offset = end_offset,
+                        .file_size = size_,
+                        .extents = layout_.FindExtents(offset, end_offset - offset)};
 }
 
 Task<Result<BytesList>> SnapshotFile::Read(SnapshotNamespace& snapshot, uint64_t offset,

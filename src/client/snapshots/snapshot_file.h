@@ -14,8 +14,7 @@ class SnapshotFile {
 
   // Fails with kStale if a segment is gone, as after the deletion of the snapshot.
   Task<Result<BytesList>> Read(SnapshotNamespace& snapshot, uint64_t offset, uint64_t length);
-  Task<Result<FileReader::MappedRange>> MapRange(SnapshotNamespace& snapshot, uint64_t offset,
-                                                 uint64_t length);
+  Task<Result<MappedRange>> MapRange(SnapshotNamespace& snapshot, uint64_t offset, uint64_t length);
 
  private:
   const Node node_;

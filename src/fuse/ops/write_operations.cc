@@ -7,6 +7,8 @@ namespace {
 
 // copy_file_range returns a short count beyond this size.
 constexpr size_t kMaxCopySize = 16 * kMiB;
+// A smaller clone could keep a far larger segment, and a copy of this size is as fast.
+constexpr size_t kMinCloneSize = 1 * kMiB;
 
 void ReplyWithWrittenSize(Request& request, KernelNode node, uint64_t offset, size_t size) {
   if (request.Reply(fuse_reply_write, size) && size > 0) {
@@ -66,38 +68,63 @@ Task<Status> WriteFile(Request& request, KernelNode node, const char* buffer, si
   co_return status;
 }
 
+// Returns 0 if the data must be copied instead.
+Task<Result<uint64_t>> CloneRange(Request& request, FilePosition source, InodeId target_inode,
+                                  FilePosition target, size_t size) {
+  MountState& mount = request.mount();
+  if (!mount.are_clones_enabled || size < kMinCloneSize) co_return 0;
+  const auto has_pages = [&] {
+    return mount.page_cache.MayHaveVisiblePages(target_inode) ||
+           mount.client.HasPageGrant(target_inode);
+  };
+  if (has_pages()) co_return 0;
+  CO_ASSIGN_OR_RETURN(const PageCache::Guard change,
+                      co_await mount.page_cache.BeginChange(target.file, target.offset, size));
+  if (has_pages()) co_return 0;
+  co_return co_await mount.client.CloneRange(request.caller(), source, target, size, kMinCloneSize);
+}
+
 // The kernel's fallback would make one durable write per 64 KiB.
+Task<Result<uint64_t>> CopyRange(Request& request, FilePosition source, FilePosition target,
+                                 size_t size) {
+  CO_ASSIGN_OR_RETURN(
+      const BytesList parts,
+      co_await request.client().Read(source.file, source.offset, std::min(size, kMaxCopySize)));
+  const Bytes data = Concatenate(parts);
+  if (data.empty()) co_return 0;
+  CO_ASSIGN_OR_RETURN(
+      const PageCache::Guard change,
+      co_await request.mount().page_cache.BeginChange(target.file, target.offset, data.size()));
+  CO_RETURN_IF_ERROR(co_await request.client().Write(target.file, target.offset, data,
+                                                     WriteCondition::kNone, &request.caller()));
+  co_return data.size();
+}
+
 Task<Status> CopyFileRange(Request& request, KernelNode source_node, uint64_t source_offset,
                            fuse_file_info* source_info, KernelNode target_node,
                            uint64_t target_offset, fuse_file_info* target_info, size_t size,
                            int /*flags*/) {
-  const FileHandle source{source_info->fh};
-  const FileHandle target{target_info->fh};
+  const FilePosition source{FileHandle{source_info->fh}, source_offset};
+  const FilePosition target{FileHandle{target_info->fh}, target_offset};
   request.mount().kernel_sizes.RecordLockAcquisition(target_node);
-  CO_RETURN_IF_ERROR(request.client().GetInodeId(target));
+  CO_RETURN_IF_ERROR(request.client().GetInodeId(target.file));
   CO_RETURN_IF_ERROR(co_await request.mount().page_cache.WriteBackStores(source_node.inode(),
                                                                          source_offset, size));
-  CO_ASSIGN_OR_RETURN(
-      const BytesList parts,
-      co_await request.client().Read(source, source_offset, std::min(size, kMaxCopySize)));
-  const Bytes data = Concatenate(parts);
-  if (!data.empty()) {
-    CO_ASSIGN_OR_RETURN(
-        const PageCache::Guard change,
-        co_await request.mount().page_cache.BeginChange(target, target_offset, data.size()));
-    CO_RETURN_IF_ERROR(co_await request.client().Write(target, target_offset, data,
-                                                       WriteCondition::kNone, &request.caller()));
+  CO_ASSIGN_OR_RETURN(uint64_t copied_size,
+                      co_await CloneRange(request, source, target_node.inode(), target, size));
+  if (copied_size == 0) {
+    CO_ASSIGN_OR_RETURN(copied_size, co_await CopyRange(request, source, target, size));
   }
   // The copy has taken effect, so only a later call may report an error.
   std::ignore = co_await request.mount().kernel_sizes.PrepareCopyReply(source_node);
   if (request.is_answered()) co_await EnsureCurrentSize(request.mount(), target_node);
   if (request.is_answered()) co_return {};
-  ReplyWithWrittenSize(request, target_node, target_offset, data.size());
+  ReplyWithWrittenSize(request, target_node, target_offset, copied_size);
   request.mount().kernel_sizes.RecordChangingThread(target_node, request.thread_id());
   // The reply raises the cached size even after another client's truncation.
-  if (data.empty()) co_return {};
+  if (copied_size == 0) co_return {};
   const auto attributes = co_await request.client().GetAttributes(target_node.inode());
-  if (attributes && attributes->size() < target_offset + data.size())
+  if (attributes && attributes->size() < target_offset + copied_size)
     request.mount().kernel_cache_updater.StartRefreshAfterCall(target_node);
   co_return {};
 }

@@ -1,5 +1,6 @@
 #include "metadata/coding/coding_attempts.h"
 
+#include "metadata/files/segment_lookup.h"
 #include "shard/keys.h"
 
 namespace epochfs {
@@ -20,15 +21,7 @@ Status ChangeSourceRow(Transaction& transaction, const pb::StoredCodingTask& tas
 
 Status CodingAttempts::StartAttempt(Transaction& transaction, pb::StoredCodingTask& task) {
   RETURN_IF_ERROR(transaction.ReserveOptionalSpace());
-  if (const std::optional<InodeId> inode_id = FindEmbeddingInode(SegmentId{task.segment_id()})) {
-    ASSIGN_OR_RETURN(auto inode, inodes_.Find(transaction, *inode_id, LockMode::kNone));
-    if (inode && !inode->content().embedded_segments().empty()) {
-      SegmentLedger ledger(transaction, *inode->mutable_content());
-      ledger.MoveEmbeddedSegmentsToRows();
-      deletions_.EnqueueDeletion(transaction, ledger.FlushChanges());
-      InodeTable::StoreSameVersion(transaction, *inode);
-    }
-  }
+  RETURN_IF_ERROR(MoveSegmentToRow(transaction, inodes_, deletions_, SegmentId{task.segment_id()}));
   task.mutable_stripe()->set_stripe_id(
       ToInteger(MakeSegmentId(shard_.shard_id, transaction.AllocateId())));
   RegisterStripe(transaction, task.stripe());

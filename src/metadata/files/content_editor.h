@@ -17,7 +17,7 @@ class ContentEditor {
         content_(*inode.mutable_content()),
         segments_(transaction, content_, InodeId{attributes_.inode()}) {}
 
-  // Maps the range of `extent`, whose segment must be registered, and extends the file to its end.
+  // Maps the range of `extent`, whose segment must have a usage, and extends the file to its end.
   // It must not overlap the removed_range.
   Status InsertExtent(const pb::Extent& extent);
   // Takes constant time for a `size` of 0, and otherwise time proportional to the removed extents.

@@ -86,13 +86,12 @@ bool AreMergeable(const pb::Extent& extent, const pb::Extent& next) {
 
 Result<bool> ShouldRewriteExtent(std::span<const pb::Extent> extents, size_t index,
                                  SegmentLedger& ledger) {
-  if ((index > 0 && AreMergeable(extents[index - 1], extents[index])) ||
-      (index + 1 < extents.size() && AreMergeable(extents[index], extents[index + 1]))) {
-    return true;
-  }
   ASSIGN_OR_RETURN(const pb::SegmentUsage* usage,
                    ledger.FindUsage(SegmentId{extents[index].segment_id()}));
-  return usage != nullptr && usage->referenced_bytes() < usage->committed_length() / 2;
+  if (usage != nullptr && usage->was_shared()) return false;  // A copy may free nothing.
+  return (index > 0 && AreMergeable(extents[index - 1], extents[index])) ||
+         (index + 1 < extents.size() && AreMergeable(extents[index], extents[index + 1])) ||
+         (usage != nullptr && usage->referenced_bytes() < usage->committed_length() / 2);
 }
 
 }  // namespace

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "metadata/files/share_tokens.h"
 #include "shard/keys.h"
 
 namespace epochfs {
@@ -19,7 +20,7 @@ Partition GetSegmentPartition(SegmentId segment_id) {
 }
 
 bool IsInUse(const pb::SegmentUsage& usage) {
-  return usage.is_registered() || usage.referenced_bytes() > 0;
+  return usage.is_registered() || usage.referenced_bytes() > 0 || !usage.share_tokens().empty();
 }
 
 }  // namespace
@@ -35,7 +36,7 @@ std::optional<InodeId> FindEmbeddingInode(SegmentId segment_id) {
 }
 
 uint64_t GetGarbageBytes(const pb::SegmentUsage& usage) {
-  if (usage.is_registered() || usage.referenced_bytes() == 0) return 0;
+  if (usage.is_registered() || usage.was_shared() || usage.referenced_bytes() == 0) return 0;
   return usage.committed_length() - std::min(usage.committed_length(), usage.referenced_bytes());
 }
 
@@ -53,6 +54,11 @@ void DeregisterStripe(Transaction& transaction, const pb::StripeLocation& stripe
   pb::SegmentUsage& fragments = *deletion.add_segments();
   fragments.set_segment_id(stripe.stripe_id());
   fragments.set_group_id(stripe.group_id());
+}
+
+Result<std::optional<pb::SegmentUsage>> FindUsageRow(Transaction& transaction,
+                                                     SegmentId segment_id) {
+  return GetMessage<pb::SegmentUsage>(transaction, GetSegmentPartition(segment_id), "");
 }
 
 void SegmentLedger::RegisterSegment(const pb::SegmentGrant& grant) {
@@ -114,8 +120,7 @@ Result<pb::SegmentUsage*> SegmentLedger::FindUsage(SegmentId segment_id) {
   if (const auto position = rows_.find(segment_id); position != rows_.end()) {
     return &position->second;
   }
-  ASSIGN_OR_RETURN(auto usage,
-                   GetMessage<pb::SegmentUsage>(transaction_, GetSegmentPartition(segment_id), ""));
+  ASSIGN_OR_RETURN(auto usage, FindUsageRow(transaction_, segment_id));
   if (!usage) return nullptr;
   return &(rows_[segment_id] = *std::move(usage));
 }
@@ -125,6 +130,15 @@ Result<pb::SegmentUsage*> SegmentLedger::GetUsage(SegmentId segment_id) {
   if (usage == nullptr) {
     return MakeError(ErrorCode::kCorrupt, "segment_id={} has no usage record", segment_id);
   }
+  return usage;
+}
+
+Result<pb::SegmentUsage*> SegmentLedger::FindOrAddUsage(SegmentId segment_id, GroupId group_id) {
+  ASSIGN_OR_RETURN(pb::SegmentUsage * usage, FindUsage(segment_id));
+  if (usage != nullptr) return usage;
+  usage = &rows_[segment_id];
+  usage->set_segment_id(ToInteger(segment_id));
+  usage->set_group_id(ToInteger(group_id));
   return usage;
 }
 
@@ -162,8 +176,15 @@ pb::StoredDeletion SegmentLedger::FlushChanges() {
   std::ranges::sort(unused_segment_ids_);
   const auto try_release = [&](pb::SegmentUsage& usage) {
     if (UpdateRetention(usage)) return false;
+    const SegmentId segment_id{usage.segment_id()};
+    if (usage.own_token() != 0) {  // Only its authority deletes it.
+      AddPendingRelease(transaction_, segment_id, usage.own_token());
+      return true;
+    }
+    const bool is_unused = std::ranges::binary_search(unused_segment_ids_, segment_id);
+    if (!is_unused && TryKeepForShareRecovery(transaction_, usage)) return false;
     if (usage.has_stripe()) DeregisterStripe(transaction_, usage.stripe(), deletion);
-    if (!std::ranges::binary_search(unused_segment_ids_, SegmentId{usage.segment_id()})) {
+    if (!is_unused) {
       pb::SegmentUsage& segment = *deletion.add_segments();
       segment.set_segment_id(usage.segment_id());
       segment.set_group_id(usage.group_id());
@@ -173,7 +194,8 @@ pb::StoredDeletion SegmentLedger::FlushChanges() {
   auto& embedded = *content_.mutable_embedded_segments();
   for (auto usage = embedded.begin(); usage != embedded.end();) {
     const bool is_released = try_release(*usage);
-    const bool is_retained = usage->retaining_snapshot_id() != 0;  // It may outlive the inode.
+    // It may outlive the inode.
+    const bool is_retained = usage->retaining_snapshot_id() != 0 || !usage->share_tokens().empty();
     if (is_retained) rows_[SegmentId{usage->segment_id()}] = *usage;
     usage = is_released || is_retained ? embedded.erase(usage) : std::next(usage);
   }

@@ -1,4 +1,4 @@
-// Reference accounting for the segments of files. A segment belongs to one file.
+// Reference accounting for the segments of files. Only clones share a segment.
 #pragma once
 
 #include <absl/container/btree_map.h>
@@ -19,7 +19,7 @@ SegmentId MakeEmbeddedSegmentId(InodeId inode_id, uint32_t index);
 // Returns nullopt unless MakeEmbeddedSegmentId returned `segment_id`.
 std::optional<InodeId> FindEmbeddingInode(SegmentId segment_id);
 
-// Returns the stored bytes that no extent refers to, or 0 while the segment is registered.
+// Returns the stored bytes that no extent refers to, or 0 if the segment is registered or shared.
 uint64_t GetGarbageBytes(const pb::SegmentUsage& usage);
 
 // A stripe has a registered row of its own, which no ledger changes. It exists from the start of
@@ -27,6 +27,10 @@ uint64_t GetGarbageBytes(const pb::SegmentUsage& usage);
 void RegisterStripe(Transaction& transaction, const pb::StripeLocation& stripe);
 void DeregisterStripe(Transaction& transaction, const pb::StripeLocation& stripe,
                       pb::StoredDeletion& deletion);
+
+// Ignores the embedded segments.
+Result<std::optional<pb::SegmentUsage>> FindUsageRow(Transaction& transaction,
+                                                     SegmentId segment_id);
 
 // The segment usage of one file, as one transaction changes it. Maintains shadowed_bytes.
 class SegmentLedger {
@@ -51,6 +55,8 @@ class SegmentLedger {
   Result<pb::SegmentUsage*> FindUsage(SegmentId segment_id);
   // The same, but fails with kCorrupt instead.
   Result<pb::SegmentUsage*> GetUsage(SegmentId segment_id);
+  // The same, but adds a row instead. For a clone.
+  Result<pb::SegmentUsage*> FindOrAddUsage(SegmentId segment_id, GroupId group_id);
   // Counts each segment of `extents` once.
   Result<uint64_t> SumGarbageBytes(std::span<const pb::Extent> extents);
 

@@ -16,4 +16,17 @@ Result<std::optional<pb::SegmentUsage>> FindSegmentUsage(Transaction& transactio
   return usage != nullptr ? std::optional(*usage) : std::nullopt;
 }
 
+Status MoveSegmentToRow(Transaction& transaction, InodeTable& inodes, DeletionQueue& deletions,
+                        SegmentId segment_id) {
+  const std::optional<InodeId> inode_id = FindEmbeddingInode(segment_id);
+  if (!inode_id) return {};
+  ASSIGN_OR_RETURN(auto inode, inodes.Find(transaction, *inode_id, LockMode::kNone));
+  if (!inode || inode->content().embedded_segments().empty()) return {};
+  SegmentLedger ledger(transaction, *inode->mutable_content(), *inode_id);
+  ledger.MoveEmbeddedSegmentsToRows();
+  deletions.EnqueueDeletion(transaction, ledger.FlushChanges());
+  InodeTable::StoreSameVersion(transaction, *inode);
+  return {};
+}
+
 }  // namespace epochfs

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "metadata/files/deletion_queue.h"
 #include "metadata/tables/inode_table.h"
 #include "proto/stored_file.pb.h"
 
@@ -9,5 +10,9 @@ namespace epochfs {
 // none.
 Result<std::optional<pb::SegmentUsage>> FindSegmentUsage(Transaction& transaction,
                                                          InodeTable& inodes, SegmentId segment_id);
+
+// Moves the usage of an embedded segment to a row, where the ledger of every file finds it.
+Status MoveSegmentToRow(Transaction& transaction, InodeTable& inodes, DeletionQueue& deletions,
+                        SegmentId segment_id);
 
 }  // namespace epochfs

@@ -3,6 +3,7 @@
 #include "feed/server/feed_tables.h"
 #include "metadata/files/segment_ledger.h"
 #include "metadata/files/segment_lookup.h"
+#include "metadata/files/share_tokens.h"
 #include "runtime/for_each.h"
 #include "stream/storage_methods.h"
 
@@ -28,7 +29,7 @@ SegmentReferenceService::FindUnreferencedSegments(
   uint64_t first_unissued_id = 0;
   CO_RETURN_IF_ERROR(co_await shard_.store.Execute([&](Transaction& transaction) {
     first_unissued_id = ToInteger(MakeSegmentId(shard_.shard_id, transaction.GetFirstUnissuedId()));
-    return Status{};
+    return CheckSharesAreKnown(transaction);
   }));
 
   // Each segment has its own transaction, because every cache miss restarts one.

@@ -44,8 +44,12 @@ pb::Extent MakeLostRange(uint64_t offset, uint64_t end_offset) {
 }
 
 bool IsWrittenAfterLoss(const pb::Extent& extent, const pb::FileContent& content) {
-  return content.loss_segment_id() != 0 && extent.segment_id() > content.loss_segment_id() &&
-         !FindEmbeddingInode(SegmentId{extent.segment_id()});
+  const SegmentId segment_id{extent.segment_id()};
+  const SegmentId loss_segment_id{content.loss_segment_id()};
+  // A clone's segment can be from another shard's counter, and no clone follows a loss.
+  return loss_segment_id != SegmentId{} && segment_id > loss_segment_id &&
+         GetAuthority(segment_id) == GetAuthority(loss_segment_id) &&
+         !FindEmbeddingInode(segment_id);
 }
 
 }  // namespace

@@ -1,0 +1,44 @@
+# Clones
+
+**Problem.** `copy_file_range` read and wrote every byte, 16 MiB a call, so a restore from a snapshot took as long as an import and
+as much space. A segment belonged to one file, and its shard deleted it with that file's last extent.
+
+## Who reads the source
+
+The first design had the target's shard fetch the extents from the source's. That repeats the rules of a read on a second path: the
+revocation of other writers, the barrier, poisoned files, unreadable ranges and snapshots. Instead the client maps the source with the read
+path's code, and sends the extents. Committed bytes of a segment never change, so the mapping stays right for as long as the segment
+exists, and the authority checks that. A client key can already read any file, so naming segments gives it nothing new.
+
+## Tokens
+
+| Option | Outcome |
+| --- | --- |
+| A two-phase commit with the source's shard | Rejected. Every later deletion of a clone would need one too |
+| Reference counts at the authority | Rejected. A repeated request would count twice |
+| A pending state in the holder's usage row | Rejected. Concurrent clones and deletions of one segment then need pins, and a failover needs a scan |
+| No journal write before the request; only the audit removes leftovers | Rejected. It saves one of three commits, but an interrupted clone would keep its space until the audit reaches it |
+| A token per clone, journaled as a pending release, which the commit cancels for the rows that adopt it | Chosen. Failure, cancellation and failover need no code: the release is already queued |
+
+A clone of a segment that the holder already has takes a token and releases it again. That costs two small commits, and avoids a
+check that a concurrent deletion could outdate.
+
+## Rollbacks
+
+Pausing the deletion queue after a rollback would not be enough: a released segment has already lost its row, and with it the
+location of its stripe. So the ledger keeps the row under a token of its own shard, which the audit removes after the exchange.
+
+A holder's rollback can bring back a clone whose token it had released, so the exchange goes both ways. Only a shard that may have lost rows
+adds missing ones. Otherwise a late request could make a deleted segment look shareable.
+
+A share that succeeded just before the authority's rollback is in neither journal when the authority asks. So that request makes the holder's
+clones in progress ask again.
+
+## Found on the way
+
+`IsWrittenAfterLoss` compared segment ids to tell which extents are newer than a lost write. A clone's segment from a shard with a higher number
+always looked newer, so a lost range would have read as the old data. It now also compares the shard, and no clone goes into such a file.
+
+## Why it is off
+
+Plain `cp` reaches this code, and a wrong count deletes data. `kAreClonesEnabledByDefault` turns it on.

@@ -1,0 +1,43 @@
+#pragma once
+
+#include "metadata/clones/segment_shares.h"
+#include "metadata/files/deletion_queue.h"
+#include "shard/shard_router.h"
+
+namespace epochfs {
+
+// Lets other files, of any shard, refer to the segments of this shard.
+class ShareAuthority {
+ public:
+  ShareAuthority(const ShardContext& shard, InodeTable& inodes, DeletionQueue& deletions)
+      : shard_(shard), inodes_(inodes), deletions_(deletions) {}
+
+  static void RegisterMethods(const ShardRoutes<ShareAuthority>& routes);
+
+  // Returns false as kShareSegments would refuse. Otherwise the segment then has a usage row, which
+  // has the share's token unless `holder` is this shard. It may store the segment's inode.
+  Result<bool> TryShare(Transaction& transaction, ShardId holder, const pb::SegmentShare& share);
+  // Adds the missing tokens. After its own rollback, the shard may lack the row of a stored
+  // segment.
+  Task<Status> Restore(ShardId holder, const SegmentShares& shares, bool may_have_lost_rows);
+  // Removes the tokens that `holder` denies, which a delayed request or a rollback has left.
+  Task<Status> RemoveDeniedTokens(ShardId holder);
+  // Repeats that for all holders until it is cancelled.
+  Task<> RunAudits();
+
+ private:
+  using SharesResult = Task<Result<pb::SharesResponse>>;
+
+  SharesResult ShareSegments(CallContext& call, const pb::SharesRequest& request);
+  SharesResult ReleaseSegments(CallContext& call, const pb::SharesRequest& request);
+  SharesResult RestoreShares(CallContext& call, const pb::SharesRequest& request);
+  SharesResult FindMissingShares(CallContext& call, const pb::SharesRequest& request);
+
+  Task<Status> Release(ShardId holder, const SegmentShares& shares);
+
+  const ShardContext& shard_;
+  InodeTable& inodes_;
+  DeletionQueue& deletions_;
+};
+
+}  // namespace epochfs

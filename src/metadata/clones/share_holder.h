@@ -1,0 +1,59 @@
+#pragma once
+
+#include <absl/container/btree_set.h>
+
+#include "metadata/clones/segment_shares.h"
+#include "shard/shard_router.h"
+
+namespace epochfs {
+
+// Obtains and releases the tokens for the segments of other shards that this shard's files use.
+class ShareHolder {
+ public:
+  // The shares of one clone. Each token is journaled as a pending release before it is sent, and is
+  // released after the claim ends, or after a failover, unless a usage row has adopted it.
+  class Claim {
+   public:
+    explicit Claim(ShareHolder& holder) : holder_(holder) {}
+    Claim(const Claim&) = delete;
+    ~Claim() { holder_.active_tokens_.erase(token_); }
+
+    // Asks the authorities for `shares`, with a new token. Any failure is a refusal.
+    Task<> Acquire(SegmentShares shares);
+    // False before Acquire, and after a rollback of an authority may have lost the tokens.
+    bool is_current() const { return listing_count_ == holder_.listing_count_; }
+    bool HasSegment(SegmentId segment_id) const { return segment_ids_.contains(segment_id); }
+    // Gives the token to the new `usage` row of such a segment.
+    void Adopt(Transaction& transaction, pb::SegmentUsage& usage) const;
+
+   private:
+    ShareHolder& holder_;
+    uint64_t token_ = 0;
+    std::optional<uint64_t> listing_count_;
+    absl::btree_set<SegmentId> segment_ids_;
+  };
+
+  explicit ShareHolder(const ShardContext& shard) : shard_(shard) {}
+
+  static void RegisterMethods(const ShardRoutes<ShareHolder>& routes);
+  // See pb::ListSharesRequest.
+  Task<Result<pb::SharePage>> ReadPage(SegmentId begin_segment_id);
+  // Sends the pending releases until it is cancelled.
+  Task<> Run();
+
+ private:
+  Task<Result<pb::SharesResponse>> FindDeniedShares(CallContext& call,
+                                                    const pb::SharesRequest& request);
+  Task<Result<pb::SharePage>> ListShares(CallContext& call, const pb::ListSharesRequest& request);
+  Task<Result<pb::SharePage>> CheckShares(CallContext& call, const pb::ListSharesRequest& request);
+
+  Result<bool> IsHeld(Transaction& transaction, const pb::SegmentShare& share) const;
+  Task<Result<pb::SharesResponse>> SelectDeniedShares(const SegmentShares& shares);
+  Task<Status> SendReleases(SegmentShares shares);
+
+  const ShardContext& shard_;
+  absl::btree_set<uint64_t> active_tokens_;  // Of the existing claims.
+  uint64_t listing_count_ = 0;               // Of kListShares requests.
+};
+
+}  // namespace epochfs
