@@ -167,6 +167,7 @@ Task<Result<Bytes>> ReadFromReplicas(StorageClient& storage, pb::Extent extent) 
       if (location && !location->is_referenced)
         co_return MakeError(ErrorCode::kNotFound, "segment_id={} was deleted", segment_id);
       if (location && location->stripe.stripe_id() != stripe.stripe_id()) {
+        storage.runtime().ReachTracePoint("stream.stripe_located_after_failure");
         stripe = location->stripe;
         continue;
       }

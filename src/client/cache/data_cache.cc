@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/metrics.h"
+#include "stream/coding/stripe_read.h"
 #include "stream/extent_map.h"
 
 namespace epochfs {
@@ -84,6 +85,14 @@ void DataCache::Prefetch(std::span<const pb::Extent> extents, uint64_t file_size
   });
 }
 
+bool DataCache::IsKnownToBeCoded(const pb::Extent& extent) const {
+  return storage_.stripe_locator().FindCachedStripe(SegmentId{extent.segment_id()}) != nullptr;
+}
+
+void DataCache::PrefetchLocations(std::vector<pb::Extent> extents) {
+  loads_.Spawn(PrefetchStripes(storage_, std::move(extents)));
+}
+
 uint64_t DataCache::ExportRanges(std::span<const pb::Extent> extents, uint64_t max_heap_bytes,
                                  std::vector<CachedRange>& ranges) {
   uint64_t heap_bytes = 0;
@@ -137,7 +146,7 @@ std::optional<DataCache::BlockRange> DataCache::CopyReclaimableBlock(const pb::E
 DataCache::BlockRange DataCache::StartLoad(pb::Extent extent, uint64_t file_size) {
   const auto block = std::make_shared<Block>();
   block->position = GetPosition(extent);
-  block->length = std::min(extent.length(), kMaxBlockSize);
+  block->length = std::min(GetDirectReadLength(storage_, extent), kMaxBlockSize);
   block->file_size = file_size;
   const auto next = blocks_.upper_bound(block->position);
   if (next != blocks_.end() && next->second->position < block->GetEndPosition())

@@ -26,6 +26,9 @@ class DataCache {
                                uint64_t end_offset, uint64_t file_size);
   // Starts to load `extents`, unless the loads in flight already fill the readahead capacity.
   void Prefetch(std::span<const pb::Extent> extents, uint64_t file_size);
+  // A sequential reader of a coded segment prefetches the locations of those after its readahead.
+  bool IsKnownToBeCoded(const pb::Extent& extent) const;
+  void PrefetchLocations(std::vector<pb::Extent> extents);
   // Appends the loaded data of `extents` to `ranges`, which counts as its first read. Stops at the
   // first other byte, or once it has added `max_heap_bytes` of the heap. Returns that amount.
   uint64_t ExportRanges(std::span<const pb::Extent> extents, uint64_t max_heap_bytes,

@@ -180,6 +180,8 @@ void FileReader::ReadAhead(const FileLayout& layout, OpenFile::Readahead& state,
   state.end_offset = layout.FindUnknownOffset(begin_offset, end_offset);
   data_cache_.Prefetch(layout.FindExtents(begin_offset, state.end_offset - begin_offset),
                        range.file_size);
+  if (!range.extents.empty() && data_cache_.IsKnownToBeCoded(range.extents.front()))
+    data_cache_.PrefetchLocations(layout.FindExtents(state.end_offset, kMaxReadaheadBytes));
 }
 
 }  // namespace epochfs

@@ -15,6 +15,12 @@ namespace {
 
 constexpr Duration kMapTimeout = 4s;
 constexpr Duration kAppendTimeout = 15s;
+// Each source byte is read four times and written at least 1.25 times. While clients write to it, a
+// node encodes 4 MiB a second, or 32 MiB if some node is nearly full.
+constexpr Duration kBusyTimePerByte = 240ns;
+constexpr Duration kUrgentBusyTimePerByte = 30ns;
+constexpr Duration kMaxQueueDuration =
+    30s;  // Leaves time for the encoding before the shard's timeout.
 
 const Counter kEncodedBytes("epochfs_storage_encoded_bytes_total",
                             "Source bytes that the node encoded into stored fragments.");
@@ -68,7 +74,7 @@ Task<Result<pb::EncodeSegmentResponse>> StripeEncoder::EncodeSegment(
                         "length={} is not within the {} bytes of segment_id={}", request.length(),
                         source->length(), key.segment_id);
   }
-  co_await throttle_.WaitForBudget(request.length());
+  CO_RETURN_IF_ERROR(co_await PauseWhileBusy(request.length()));
   CO_RETURN_IF_ERROR(co_await comparer_.ConfirmContent(*source, holders));
   runtime.ReachTracePoint("coding.source_confirmed");
   for (uint64_t offset = 0; offset < GetFragmentSize(group.code, request.length());
@@ -80,6 +86,20 @@ Task<Result<pb::EncodeSegmentResponse>> StripeEncoder::EncodeSegment(
   runtime.ReachTracePoint("coding.fragments_stored");
   kEncodedBytes.Increment(static_cast<double>(request.length()));
   co_return pb::EncodeSegmentResponse();
+}
+
+Task<Status> StripeEncoder::PauseWhileBusy(uint64_t length) {
+  Runtime& runtime = connections_.runtime();
+  const TimePoint deadline = runtime.GetDeadline(kMaxQueueDuration);
+  const Semaphore::Permit permit = co_await pause_mutex_.Acquire();
+  if (runtime.GetTime() >= deadline)
+    co_return MakeError(ErrorCode::kUnavailable, "node_id={} has too many segments to encode",
+                        node_epoch_.node_id());
+  if (!throttle_.IsNodeBusy()) co_return {};
+  const bool is_urgent = node_epoch_.map().pool(PoolId::kData).coding().is_urgent();
+  co_await runtime.Sleep(static_cast<int64_t>(length) *
+                         (is_urgent ? kUrgentBusyTimePerByte : kBusyTimePerByte));
+  co_return {};
 }
 
 Result<ReplicaGroup> StripeEncoder::GetCodedGroup(const pb::EncodeSegmentRequest& request) const {

@@ -14,7 +14,7 @@ class StripeEncoder {
   // `map_client` has the node's identity. Concurrent requests buffer at most `buffer_bytes`.
   StripeEncoder(ConnectionPool& connections, const MapServiceClient& map_client,
                 NodeEpoch& node_epoch, LocalStore& store, ContentComparer& comparer,
-                RepairThrottle& throttle, uint64_t buffer_bytes)
+                const RepairThrottle& throttle, uint64_t buffer_bytes)
       : connections_(connections),
         map_client_(map_client),
         node_epoch_(node_epoch),
@@ -29,6 +29,8 @@ class StripeEncoder {
  private:
   // Returns the group that the grants of `request` name.
   Result<ReplicaGroup> GetCodedGroup(const pb::EncodeSegmentRequest& request) const;
+  // Limits the encoding rate while clients write to the node. Fails if the queue is too long.
+  Task<Status> PauseWhileBusy(uint64_t length);
   // Encodes and stores the record at `offset` of every fragment.
   Task<Status> EncodeRecords(const pb::EncodeSegmentRequest& request, const ReplicaGroup& group,
                              const Segment& source, uint64_t offset);
@@ -39,7 +41,8 @@ class StripeEncoder {
   NodeEpoch& node_epoch_;
   LocalStore& store_;
   ContentComparer& comparer_;
-  RepairThrottle& throttle_;
+  const RepairThrottle& throttle_;
+  Semaphore pause_mutex_{1};
   Semaphore buffer_;
 };
 

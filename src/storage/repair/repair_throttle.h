@@ -14,10 +14,12 @@ class RepairThrottle {
 
   void RecordClientWrite() { busy_end_time_ = runtime_.GetTime() + kBusyDuration; }
 
+  bool IsNodeBusy() const { return runtime_.GetTime() < busy_end_time_; }
+
   // Returns, in the order of the calls, when a segment of `length` bytes may be copied.
   Task<> WaitForBudget(uint64_t length) {
     const Semaphore::Permit permit = co_await mutex_.Acquire();
-    if (runtime_.GetTime() >= busy_end_time_) co_return;
+    if (!IsNodeBusy()) co_return;
     runtime_.ReachTracePoint("storage.repair_throttled");
     co_await runtime_.Sleep(static_cast<int64_t>(std::max(length, kMinChargedBytes)) *
                             kTimePerByte);

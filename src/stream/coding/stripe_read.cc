@@ -14,6 +14,9 @@
 namespace epochfs {
 namespace {
 
+constexpr size_t kMaxPrefetchedExtentCount = 4;
+constexpr Duration kPrefetchTimeout = 1s;
+
 const Counter kDecodedBytes("epochfs_stream_decoded_bytes_total",
                             "Bytes of coded data that reads computed from other fragments.");
 
@@ -195,6 +198,26 @@ Task<Result<Bytes>> ReadStripe(StorageClient& storage, pb::StripeLocation stripe
     CO_ASSIGN_OR_RETURN(parts.emplace_back(), std::move(part));
   }
   co_return Concatenate(parts);
+}
+
+uint64_t GetDirectReadLength(StorageClient& storage, const pb::Extent& extent) {
+  const pb::StripeLocation* stripe =
+      storage.stripe_locator().FindCachedStripe(SegmentId{extent.segment_id()});
+  const ReplicaGroup* group =
+      stripe != nullptr ? storage.FindGroup(GroupId{stripe->group_id()}) : nullptr;
+  if (group == nullptr || !group->is_coded()) return extent.length();
+  const uint64_t fragment_size = GetFragmentSize(group->code, stripe->source_length());
+  return std::min(extent.length(), fragment_size - (extent.segment_offset() % fragment_size));
+}
+
+Task<> PrefetchStripes(StorageClient& storage, std::vector<pb::Extent> extents) {
+  extents.resize(std::min(extents.size(), kMaxPrefetchedExtentCount));
+  for (const pb::Extent& extent : extents) {
+    // The read of the extent handles an error.
+    if (!co_await storage.stripe_locator().LocateSegment(SegmentId{extent.segment_id()}, 0,
+                                                         kPrefetchTimeout))
+      break;
+  }
 }
 
 }  // namespace epochfs

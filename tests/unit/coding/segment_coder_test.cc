@@ -312,11 +312,14 @@ TEST(SegmentCoderTest, ReplicasOfAFullNodeAreCodedElsewhere) {
 TEST(SegmentCoderTest, FullPoolKeepsNoAbortedFragmentAndCodingResumes) {
   CodingFixture fixture(6, {.quota_bytes = 32 * kMiB});
   ASSERT_OK(fixture.SetCoding(true, /*delay_seconds=*/86400));
+  ASSERT_TRUE(fixture.RunUntil([&] { return !fixture.map().coded_groups().empty(); }));
   FillPool(fixture, [&] { return fixture.map().pool(PoolId::kData).is_full(); });
   EXPECT_TRUE(
       fixture.RunUntil([&] { return fixture.map().pool(PoolId::kData).coding().is_urgent(); }));
   fixture.simulator().RunFor(11min);
-  for (size_t count = fixture.files().size() / 3; count > 0; --count)
+  EXPECT_EQ(fixture.GetStatus().coded_bytes(), 0);
+  // The nodes stay nearly full, which keeps the delay short.
+  for (size_t count = fixture.files().size() / 6; count > 0; --count)
     fixture.RemoveFile(std::string(fixture.files().begin()->first));
   EXPECT_TRUE(fixture.RunUntil([&] { return fixture.GetStatus().coded_bytes() > 0; }));
   ASSERT_NO_FATAL_FAILURE(fixture.CodeAllFiles());

@@ -1,4 +1,5 @@
 // Reads of coded segments.
+#include <fcntl.h>
 #include <gtest/gtest.h>
 
 #include "support/storage_test_instance.h"
@@ -37,6 +38,27 @@ TEST(StripeReadTest, RandomRangesAreReadWithAnyMembersDown) {
     }
   }
   EXPECT_GT(fixture.simulator().GetTracePointCount("stream.fragment_decoded"), 0);
+}
+
+TEST(StripeReadTest, SequentialReaderLocatesSegmentsAhead) {
+  CodingFixture fixture;
+  const std::string path = fixture.AddFile(64 * kMiB);
+  ASSERT_NO_FATAL_FAILURE(fixture.CodeAllFiles());
+  Client& client = fixture.cluster().AddClient();
+  const FileHandle file = fixture.simulator().Run(OpenFileHandle(client, path, O_RDONLY)).value();
+  uint64_t early_miss_count = 0;
+  for (uint64_t offset = 0; offset < 64 * kMiB; offset += kMiB) {
+    ASSERT_OK_AND_ASSIGN(const std::string data,
+                         fixture.simulator().Run(ReadFile(client, file, offset, kMiB)));
+    ASSERT_TRUE(data == fixture.files()[path].substr(offset, kMiB));
+    // The readahead has reached the second segment while the first was still unknown.
+    if (offset == 12 * kMiB)
+      early_miss_count =
+          fixture.simulator().GetTracePointCount("stream.stripe_located_after_failure");
+  }
+  EXPECT_GT(early_miss_count, 0);
+  EXPECT_EQ(fixture.simulator().GetTracePointCount("stream.stripe_located_after_failure"),
+            early_miss_count);
 }
 
 TEST(StripeReadTest, LateFragmentIsDecodedBeforeItsTimeout) {
