@@ -21,6 +21,8 @@ constexpr Duration kRebalancingDelay = 10s;
 constexpr Duration kCodedPlacementInterval = 1s;
 // A coded group that lacks one member waits this many repair delays, by default 15 minutes.
 constexpr int kCodedRepairDelayFactor = 15;
+// Each trusted member has a fragment of every stripe, so one report would prove a group empty.
+constexpr size_t kMinEmptyReportCount = 2;
 // Every client receives each changed node, so these bound the traffic of progress marks.
 constexpr Duration kProgressMarkInterval = 30s;
 constexpr size_t kMaxProgressMarkCount = 32;
@@ -153,7 +155,11 @@ void StorageController::FlagAwaitedNodesAsFull() {
 
 void StorageController::RemoveGroupIfEmpty(GroupId group_id) {
   const ReplicaGroup* group = editor_.map().FindGroup(group_id);
-  if (group == nullptr || !group->is_retired || !group->AreAllMembersTrusted()) return;
+  if (group == nullptr || !group->is_retired) return;
+  // A coded group may be wider than what is left of the cluster, so it cannot wait for a repair.
+  if (group->is_coded() ? editor_.map().CountAvailableReplicas(*group) < kMinEmptyReportCount
+                        : !group->AreAllMembersTrusted())
+    return;
   // Files may still refer to its lost records.
   if (std::ranges::count(editor_.map().pool(GetPool(group_id)).accepted_losses(),
                          ToInteger(group_id), &pb::AcceptedLoss::group_id) > 0 ||
@@ -165,7 +171,9 @@ void StorageController::RemoveGroupIfEmpty(GroupId group_id) {
            editor_.map().FindGroup(GroupId{reported.group_id()}) == group;
   };
   const bool is_empty = std::ranges::all_of(group->node_ids, [&](NodeId node_id) {
-    return std::ranges::any_of(usage_.GetReport(node_id).empty_groups(), is_this_group);
+    const bool is_absent = group->is_coded() && !editor_.map().FindNode(node_id)->is_up();
+    return is_absent ||
+           std::ranges::any_of(usage_.GetReport(node_id).empty_groups(), is_this_group);
   });
   if (is_empty) editor_.RemoveGroup(group->group_id);
 }

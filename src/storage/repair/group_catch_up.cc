@@ -83,6 +83,15 @@ Result<std::vector<NodeId>> ChooseCatchUpSources(Runtime& runtime, const Cluster
                    group.group_id);
 }
 
+uint64_t GetThrottledReadBytes(const ClusterMap& map, const ReplicaGroup& group, NodeId node_id,
+                               uint64_t fragment_size) {
+  if (IsRestartedMember(group, node_id) ||
+      map.CountReadableFragments(group) + 1 < group.member_count())
+    return 0;
+  const bool is_copy = FindRunningPredecessor(map, group, node_id) != NodeId{};
+  return fragment_size * (is_copy ? 1 : group.code.data_count);
+}
+
 Task<> GroupCatchUp::CatchUp(GroupId group_id) {
   Backoff backoff(runtime_, 20ms, 1s);
   while (true) {
@@ -175,11 +184,8 @@ Task<Status> GroupCatchUp::RebuildFragment(const ReplicaGroup& group, SegmentSum
                                            Status& corruption) {
   const ClusterMap& map = node_epoch_.map();
   const NodeId node_id = node_epoch_.node_id();
-  // A restarted member lacks little, and a group that lacks two fragments is at risk.
-  const bool is_copy = FindRunningPredecessor(map, group, node_id) != NodeId{};
-  if (!IsRestartedMember(group, node_id) &&
-      map.CountReadableFragments(group) + 1 >= group.member_count())
-    co_await throttle_.WaitForBudget(stripe.length * (is_copy ? 1 : group.code.data_count));
+  if (const uint64_t read_bytes = GetThrottledReadBytes(map, group, node_id, stripe.length))
+    co_await throttle_.WaitForBudget(read_bytes);
   Status status =
       co_await copier_.CopySegment(group, stripe, NodeId{}, ChooseSpaceClass(group, node_id));
   const bool is_undecodable = HasErrorCode(status, ErrorCode::kNotFound);

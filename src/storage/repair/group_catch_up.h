@@ -17,6 +17,11 @@ namespace epochfs {
 Result<std::vector<NodeId>> ChooseCatchUpSources(Runtime& runtime, const ClusterMap& map,
                                                  const ReplicaGroup& group, NodeId node_id);
 
+// Returns the bytes that `node_id` reads to rebuild a fragment, or 0 if that must not be throttled:
+// a restarted member lacks little, and a coded group that lacks two fragments is at risk.
+uint64_t GetThrottledReadBytes(const ClusterMap& map, const ReplicaGroup& group, NodeId node_id,
+                               uint64_t fragment_size);
+
 // Makes the local replica of a group hold every acknowledged record of its earlier versions.
 class GroupCatchUp {
  public:

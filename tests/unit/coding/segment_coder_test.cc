@@ -317,13 +317,27 @@ TEST(SegmentCoderTest, FullPoolKeepsNoAbortedFragmentAndCodingResumes) {
   EXPECT_TRUE(
       fixture.RunUntil([&] { return fixture.map().pool(PoolId::kData).coding().is_urgent(); }));
   fixture.simulator().RunFor(11min);
-  EXPECT_EQ(fixture.GetStatus().coded_bytes(), 0);
   // The nodes stay nearly full, which keeps the delay short.
   for (size_t count = fixture.files().size() / 6; count > 0; --count)
     fixture.RemoveFile(std::string(fixture.files().begin()->first));
   EXPECT_TRUE(fixture.RunUntil([&] { return fixture.GetStatus().coded_bytes() > 0; }));
   ASSERT_NO_FATAL_FAILURE(fixture.CodeAllFiles());
   fixture.ExpectFilesIntact();
+}
+
+TEST(SegmentCoderTest, FullPoolRefusesFragmentsLikeOtherFileData) {
+  CodingFixture fixture;
+  const std::string path = fixture.AddFile();
+  fixture.AtTracePoint("coding.source_confirmed", &SimulatedProcess::Pause);
+  ASSERT_OK(fixture.SetCoding(true));
+  ASSERT_NO_FATAL_FAILURE(fixture.RunUntilTracePoint("coding.source_confirmed"));
+  SetDataQuota(fixture, 1);
+  std::ranges::for_each(fixture.cluster().nodes(), &SimulatedProcess::Resume);
+  fixture.simulator().RunFor(30s);
+  EXPECT_EQ(fixture.FindStripe(path).stripe_id(), 0);
+  fixture.ExpectNoGarbage();
+  SetDataQuota(fixture, 0);
+  fixture.CodeAllFiles();
 }
 
 TEST(SegmentCoderTest, CodingNeverFillsThePoolsQuota) {

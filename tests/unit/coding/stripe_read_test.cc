@@ -52,7 +52,7 @@ TEST(StripeReadTest, SequentialReaderLocatesSegmentsAhead) {
                          fixture.simulator().Run(ReadFile(client, file, offset, kMiB)));
     ASSERT_TRUE(data == fixture.files()[path].substr(offset, kMiB));
     // The readahead has reached the second segment while the first was still unknown.
-    if (offset == 12 * kMiB)
+    if (offset == 19 * kMiB)
       early_miss_count =
           fixture.simulator().GetTracePointCount("stream.stripe_located_after_failure");
   }

@@ -3,6 +3,7 @@
 
 #include <set>
 
+#include "storage/repair/group_catch_up.h"
 #include "unit/coding/coding_fixture.h"
 
 namespace epochfs {
@@ -188,6 +189,33 @@ TEST(StripeRepairTest, GroupWaitsForOneMissingMemberButNotForTwo) {
   EXPECT_TRUE(fixture.RunUntil(
       [&] { return fixture.simulator().GetTracePointCount("storage.fragment_decoded") == 2; },
       90s));
+}
+
+TEST(StripeRepairTest, ThrottleChargesTheBytesReadUnlessTwoMembersAreMissing) {
+  CodingFixture fixture;
+  const std::string path = fixture.AddFile();
+  ASSERT_NO_FATAL_FAILURE(fixture.CodeAllFiles());
+  ReplicaGroup group = fixture.GetCodedGroup(path);
+  const auto get_read_bytes = [&] {
+    return GetThrottledReadBytes(fixture.map(), group, group.node_ids[0], 100);
+  };
+  group.member_states[0] = MemberState::kIncomplete;
+  EXPECT_EQ(get_read_bytes(), 300);
+  group.member_states[1] = MemberState::kIncomplete;
+  EXPECT_EQ(get_read_bytes(), 0);
+  group.former_node_ids[0] = NodeId{1};
+  EXPECT_EQ(get_read_bytes(), 100);
+}
+
+TEST(StripeRepairTest, EmptyCodedGroupsNeitherWaitForANodeNorKeepIt) {
+  CodingFixture fixture;
+  ASSERT_OK(fixture.SetCoding(true));
+  ASSERT_TRUE(fixture.RunUntil([&] { return !fixture.map().coded_groups().empty(); }));
+  fixture.StopNode(NodeId{1});
+  EXPECT_TRUE(fixture.RunUntil([&] { return fixture.GetStatus().problems().empty(); }, 2min));
+  fixture.LoseNode(NodeId{2});
+  EXPECT_TRUE(fixture.RunUntil([&] { return fixture.GetStatus().problems().empty(); }));
+  EXPECT_OK(fixture.ChangeNode(NodeId{2}, pb::ChangeNodeRequest::REMOVE));
 }
 
 TEST(StripeRepairTest, OtherNodesDecodeMostGroupsOfAnErasedDisk) {

@@ -183,7 +183,8 @@ class CodedGroupRepairer : public GroupRepairer {
     if (is_in) return HasNoSpaceForCopy(group, index) || IsExcessDecode(group, index);
     const bool may_return = node.membership() == pb::NodeInfo::OUT && !node.is_lost() &&
                             group.HasIntactMember(node_id) && !overdue_node_ids_.contains(node_id);
-    return !may_return || source_count + 1 < group.member_count();
+    const bool is_empty = usage_.GetCodedBytes(group.group_id) == 0 && has_all_reports_;
+    return !may_return || is_empty || source_count + 1 < group.member_count();
   }
 
   // The node decodes its groups in the order of this pass.
@@ -198,6 +199,7 @@ class CodedGroupRepairer : public GroupRepairer {
 
   const UsageTracker& usage_;
   const absl::btree_set<NodeId>& overdue_node_ids_;
+  bool has_all_reports_ = usage_.HasAllReports(map());
   absl::flat_hash_map<NodeId, int> decode_counts_;
 };
 

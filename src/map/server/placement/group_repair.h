@@ -16,8 +16,8 @@ void RepairGroups(Runtime& runtime, MapEditor& editor, PoolId pool_id,
                   const NodeList& eligible_nodes);
 
 // The same for the coded groups, which need as many sources as they have data fragments.
-// A decode reads that many times the member's bytes. So a group that lacks only one member waits
-// until it is among `overdue_node_ids`, and a node with an empty disk keeps only
+// A decode reads that many times the member's bytes. So a group that has data and lacks one member
+// waits until it is among `overdue_node_ids`, and a node with an empty disk keeps only
 // kMaxIncomingGroupCount of its groups.
 void RepairCodedGroups(Runtime& runtime, MapEditor& editor, const NodeList& eligible_nodes,
                        const UsageTracker& usage, const absl::btree_set<NodeId>& overdue_node_ids);
