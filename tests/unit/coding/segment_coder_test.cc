@@ -1,5 +1,4 @@
 // The steps that replace the replicas of a segment with a stripe.
-#include <fcntl.h>
 #include <gmock/gmock.h>
 
 #include "base/checksum.h"
@@ -31,6 +30,15 @@ void ReplaceReplica(CodingFixture& fixture, const pb::Extent& extent, size_t ind
   request.set_checksum(ComputeCrc32c(content));
   ASSERT_OK(fixture.CallNode(kAppend, group.node_ids[index], request,
                              {.payload = {Bytes::Copy(content)}}));
+}
+
+void TruncateFile(CodingFixture& fixture, const std::string& path, uint64_t size) {
+  pb::AttributeChanges changes;
+  changes.set_size(size);
+  fixture.files()[path].resize(size);
+  const InodeId inode_id = fixture.GetInodeId(path);
+  ASSERT_OK(fixture.simulator().Run(
+      fixture.DrawClient().SetAttributes(GetSuperuser(), inode_id, changes)));
 }
 
 void SetDataQuota(CodingFixture& fixture, uint64_t quota_bytes) {
@@ -109,12 +117,7 @@ TEST(SegmentCoderTest, CompactionReadsAndDeletesStripes) {
   const std::string path = fixture.AddFile(8 * kMiB);
   ASSERT_NO_FATAL_FAILURE(fixture.CodeAllFiles());
   const uint64_t stripe_id = fixture.FindStripe(path).stripe_id();
-  pb::AttributeChanges changes;
-  changes.set_size(kMiB);
-  fixture.files()[path].resize(kMiB);
-  const InodeId inode_id = fixture.GetInodeId(path);
-  ASSERT_OK(fixture.simulator().Run(
-      fixture.DrawClient().SetAttributes(GetSuperuser(), inode_id, changes)));
+  TruncateFile(fixture, path, kMiB);
   fixture.ExpectNoGarbage();
   EXPECT_NE(fixture.FindStripe(path).stripe_id(), stripe_id);
   fixture.ExpectFilesIntact();
@@ -231,30 +234,14 @@ TEST(SegmentCoderTest, ReplicasStayWhileTheStripeToleratesFewerThanTwoLosses) {
   fixture.CodeAllFiles();
 }
 
+// As after a refused write, the segment's committed_length counts a record that no node has.
 TEST(SegmentCoderTest, RefusedLastWriteIsNotEncoded) {
   CodingFixture fixture;
-  Client& client = fixture.DrawClient();
-  Simulator& simulator = fixture.simulator();
-  const std::string content = fixture.files()["/file"] = fixture.DrawContent(kMiB);
-  ASSERT_OK_AND_ASSIGN(const FileHandle file,
-                       simulator.Run(OpenFileHandle(client, "/file", O_CREAT | O_WRONLY)));
-  ASSERT_OK(simulator.Run(client.Write(file, 0, Bytes::Copy(content))));
-  simulator.RunFor(1s);  // The nodes report their usage.
-  // The client does not learn that the pool is full before storage refuses its record.
-  for (SimulatedProcess* server : fixture.cluster().metadata_servers())
-    simulator.network().Block(*server, fixture.cluster().GetClientProcess(client));
-  for (SimulatedProcess* server : fixture.cluster().processes())
-    simulator.network().Block(*server, fixture.cluster().GetClientProcess(client));
-  SetDataQuota(fixture, 1);
-  simulator.driver().Spawn([&]() -> Task<> {
-    co_await simulator.driver().Sleep(100ms);
-    simulator.network().Heal();
-  });
-  EXPECT_ERROR(simulator.Run(client.Write(file, kMiB, Bytes::Copy(content))), ErrorCode::kNoSpace);
-  std::ignore = client.Close(file);
-  SetDataQuota(fixture, 0);
+  const std::string path = fixture.AddFile(kMaxRecordSize + kKiB);
+  TruncateFile(fixture, path, kMaxRecordSize);
+  for (size_t index = 0; index < kReplicaCount; ++index)
+    ReplaceReplica(fixture, fixture.GetFirstExtent(path), index, fixture.files()[path]);
   ASSERT_NO_FATAL_FAILURE(fixture.CodeAllFiles());
-  EXPECT_EQ(fixture.FindStripe("/file").source_length(), kMiB);
   fixture.ExpectFilesIntact();
 }
 

@@ -81,7 +81,9 @@ TEST(StripeReadTest, ExtentFromBeforeTheCodingStaysReadable) {
     const std::string path = fixture.AddFile();
     pb::Extent extent = fixture.GetFirstExtent(path);
     StorageTestInstance reader(fixture.cluster(), "reader");
-    if (change == "stale map") reader.process().Pause();
+    for (const SimulatedProcess* server : fixture.cluster().processes()) {
+      if (change == "stale map") fixture.simulator().network().Partition(reader.process(), *server);
+    }
     ASSERT_NO_FATAL_FAILURE(fixture.CodeAllFiles());
     if (change == "holders down") {
       const GroupMembers holders = fixture.map().FindGroup(GroupId{extent.group_id()})->node_ids;
@@ -91,8 +93,9 @@ TEST(StripeReadTest, ExtentFromBeforeTheCodingStaysReadable) {
     if (change == "group removed")
       extent.set_group_id(ToInteger(MakeGroupId(PoolId::kData, 1'000'000)));
     const auto read = reader.Start(reader.storage().ReadExtent(extent));
-    reader.process().Resume();
     const Duration start_time = fixture.simulator().elapsed();
+    fixture.simulator().RunFor(100ms);
+    fixture.simulator().network().Heal();
     ASSERT_OK_AND_ASSIGN(const Bytes data, reader.Finish(read));
     EXPECT_TRUE(data.view() == fixture.files()[path]);
     EXPECT_LT(fixture.simulator().elapsed() - start_time, 5s);

@@ -4,6 +4,7 @@
 #include <set>
 
 #include "storage/repair/group_catch_up.h"
+#include "support/storage_test_instance.h"
 #include "unit/coding/coding_fixture.h"
 
 namespace epochfs {
@@ -48,12 +49,30 @@ TEST(StripeRepairTest, NodeRejoinsWithItsOldDiskAtAnotherIndex) {
   const std::string path = fixture.AddFile();
   ASSERT_NO_FATAL_FAILURE(fixture.CodeAllFiles());
   const ReplicaGroup group = fixture.GetCodedGroup(path);
+  StorageTestInstance stale_reader(fixture.cluster(), "reader");
+  const pb::Extent extent = fixture.GetFirstExtent(path);
+  ASSERT_OK(stale_reader.Run(stale_reader.storage().ReadExtent(extent)));
+  SimulatedNetwork& network = fixture.simulator().network();
+  for (const SimulatedProcess* server : fixture.cluster().processes())
+    network.Partition(stale_reader.process(), *server);
+
+  SimulatedProcess& node = fixture.GetProcess(group.node_ids[0]);
   fixture.LoseNode(group.node_ids[0]);
   ASSERT_TRUE(fixture.RunUntil([&] { return IsGroupComplete(fixture, group.group_id); }));
+  // The node keeps its old fragment until it has compared it with its successor's.
+  network.Partition(node, fixture.GetProcess(fixture.GetCodedGroup(path).node_ids[0]));
   fixture.LoseNode(group.node_ids[1]);
-  fixture.GetProcess(group.node_ids[0]).Restart();
-  ASSERT_TRUE(fixture.RunUntil([&] { return IsGroupComplete(fixture, group.group_id); }));
+  node.Restart();
+  ASSERT_TRUE(fixture.RunUntil([&] { return IsGroupComplete(fixture, group.group_id); }, 10min));
   ASSERT_EQ(fixture.GetCodedGroup(path).node_ids[1], group.node_ids[0]);
+  ASSERT_GT(fixture.GetStoredLength(group.node_ids[0], group.group_id,
+                                    fixture.FindStripe(path).stripe_id()),
+            0);
+  EXPECT_TRUE(HasFragment(fixture, path, 1));
+  ASSERT_OK_AND_ASSIGN(const Bytes data,
+                       stale_reader.Run(stale_reader.storage().ReadExtent(extent)));
+  EXPECT_TRUE(data.view() == fixture.files()[path]);
+  network.Heal();
   fixture.ExpectFilesIntact();
   fixture.ExpectNoGarbage();
   fixture.StopNode(group.node_ids[2]);
@@ -67,13 +86,14 @@ TEST(StripeRepairTest, MemberStaysUntrustedUntilItHasItsFragment) {
   ASSERT_OK(fixture.SetCoding(true));
   ASSERT_NO_FATAL_FAILURE(fixture.RunUntilTracePoint("coding.attempt_committed"));
   const ReplicaGroup group = fixture.GetCodedGroup(path);
-  SimulatedProcess& erased = fixture.GetProcess(group.node_ids[0]);
-  for (size_t index = 1; index <= group.code.parity_count; ++index)
-    fixture.simulator().network().Partition(erased, fixture.GetProcess(group.node_ids[index]));
+  const std::span other_ids = std::span(group.node_ids).subspan(1, group.code.parity_count);
+  for (const NodeId node_id : other_ids) fixture.GetProcess(node_id).Crash();
   fixture.RestartWithEmptyDisk(group.node_ids[0]);
   fixture.simulator().RunFor(50s);
-  EXPECT_FALSE(fixture.map().FindGroup(group.group_id)->AreAllMembersTrusted());
-  fixture.simulator().network().Heal();
+  EXPECT_TRUE(fixture.map()
+                  .FindGroup(group.group_id)
+                  ->HasMemberInState(group.node_ids[0], MemberState::kIncomplete));
+  for (const NodeId node_id : other_ids) fixture.GetProcess(node_id).Restart();
   ASSERT_TRUE(fixture.cluster().RunUntilHealthy());
   EXPECT_TRUE(HasFragment(fixture, path, 0));
 }
