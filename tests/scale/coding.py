@@ -14,6 +14,7 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing, contextmanager
 from pathlib import Path
 
+from checker.faults import has_problem
 from harness import Cluster, wait_until
 
 MIB = 1 << 20
@@ -38,6 +39,10 @@ def start_cluster(options: argparse.Namespace) -> Iterator[Cluster]:
 
 def get_pool_bytes(cluster: Cluster, key: str) -> int:
     return int(cluster.get_status()["pools"][0][key])
+
+
+def wait_until_reported(cluster: Cluster, size: int) -> None:
+    wait_until(lambda: get_pool_bytes(cluster, "used_bytes") >= size, "the usage is reported")
 
 
 def format_space(cluster: Cluster, logical_bytes: int) -> str:
@@ -134,7 +139,7 @@ def run_large_files(options: argparse.Namespace) -> None:
     print(f"disk write_mib_per_s={measure_disk(options.directory):.0f}")
     with start_cluster(options) as cluster:
         names = write_streams(cluster, size)
-        wait_until(lambda: get_pool_bytes(cluster, "used_bytes") >= size, "the usage is reported")
+        wait_until_reported(cluster, size)
         print("replicated", *(measure_reads(cluster, names, n) for n in (1, STREAM_COUNT)))
         rate = size / MIB / code_data(cluster, size)
         print(f"encoding mib_per_s={rate:.0f}", format_space(cluster, size))
@@ -143,7 +148,7 @@ def run_large_files(options: argparse.Namespace) -> None:
         ranges = list_ranges_on_node(cluster, names, node["name"])
         direct_ms = measure_ranges(cluster, ranges)
         cluster.kill_nodes(node["name"])
-        wait_until(lambda: not cluster.get_status()["nodes"][0]["up"], "the node is down")
+        wait_until(lambda: has_problem(cluster, "node_down"), "the node is down")
         print("degraded", *(measure_reads(cluster, names, n) for n in (1, STREAM_COUNT)))
         print(f"4_mib direct_ms={direct_ms:.1f} degraded_ms={measure_ranges(cluster, ranges):.1f}")
         start_time = time.monotonic()
@@ -166,7 +171,7 @@ def run_file_sizes(options: argparse.Namespace) -> None:
         with ThreadPoolExecutor(32) as executor:
             paths = [root / str(index) for index in range(len(sizes))]
             list(executor.map(Path.write_bytes, paths, [content[:size] for size in sizes]))
-        wait_until(lambda: get_pool_bytes(cluster, "used_bytes") >= sum(sizes), "the reports")
+        wait_until_reported(cluster, sum(sizes))
         code_data(cluster, sum(size for size in sizes if size >= MIB))
         print(f"main_job_sizes file_count={len(sizes)}", format_space(cluster, sum(sizes)))
 
@@ -178,7 +183,7 @@ def run_main_job(options: argparse.Namespace) -> None:
         write_streams(cluster, options.size_mib * MIB)
         cluster.run_json(*bench)  # It warms up the cluster.
         for _ in range(REPEAT_COUNT):
-            for setting in (("--off",), ("--delay", 0)):
+            for setting in (["--off"], ["--delay", "0"]):
                 cluster.run("pool", "set-coding", "data", *setting)
                 start_time, coded_bytes = time.monotonic(), get_pool_bytes(cluster, "coded_bytes")
                 report = cluster.run_json(*bench)
