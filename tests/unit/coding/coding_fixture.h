@@ -1,5 +1,7 @@
 #pragma once
 
+#include "map/map_methods.h"
+#include "stream/storage_client.h"
 #include "support/client_files.h"
 #include "support/namespace_fixture.h"
 
@@ -62,6 +64,23 @@ class CodingFixture : public NamespaceFixture {
  private:
   std::map<std::string, std::string> files_;
   size_t added_file_count_ = 0;
+};
+
+// A reader in the driver process whose map advances only through UpdateMap.
+class StaleReader {
+ public:
+  explicit StaleReader(CodingFixture& fixture) : fixture_(fixture) { UpdateMap(); }
+
+  void UpdateMap() {
+    follower_.Apply(
+        fixture_.simulator().Run(fixture_.cluster().client().Call(kWatchMap, {})).value());
+  }
+  StorageClient& storage() { return storage_; }
+
+ private:
+  CodingFixture& fixture_;
+  MapFollower follower_{fixture_.rpc(), {}};
+  StorageClient storage_{fixture_.rpc(), follower_};
 };
 
 }  // namespace epochfs

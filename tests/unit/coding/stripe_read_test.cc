@@ -75,15 +75,12 @@ TEST(StripeReadTest, LateFragmentIsDecodedBeforeItsTimeout) {
 }
 
 TEST(StripeReadTest, ExtentFromBeforeTheCodingStaysReadable) {
-  for (const std::string_view change : {"none", "stale map", "holders down", "group removed"}) {
+  for (const std::string_view change : {"none", "holders down", "group removed"}) {
     SCOPED_TRACE(change);
     CodingFixture fixture;
     const std::string path = fixture.AddFile();
     pb::Extent extent = fixture.GetFirstExtent(path);
     StorageTestInstance reader(fixture.cluster(), "reader");
-    for (const SimulatedProcess* server : fixture.cluster().processes()) {
-      if (change == "stale map") fixture.simulator().network().Partition(reader.process(), *server);
-    }
     ASSERT_NO_FATAL_FAILURE(fixture.CodeAllFiles());
     if (change == "holders down") {
       const GroupMembers holders = fixture.map().FindGroup(GroupId{extent.group_id()})->node_ids;
@@ -94,12 +91,26 @@ TEST(StripeReadTest, ExtentFromBeforeTheCodingStaysReadable) {
       extent.set_group_id(ToInteger(MakeGroupId(PoolId::kData, 1'000'000)));
     const auto read = reader.Start(reader.storage().ReadExtent(extent));
     const Duration start_time = fixture.simulator().elapsed();
-    fixture.simulator().RunFor(100ms);
-    fixture.simulator().network().Heal();
     ASSERT_OK_AND_ASSIGN(const Bytes data, reader.Finish(read));
     EXPECT_TRUE(data.view() == fixture.files()[path]);
     EXPECT_LT(fixture.simulator().elapsed() - start_time, 5s);
   }
+}
+
+TEST(StripeReadTest, ReaderWithoutCodedGroupsInItsMapWaitsForTheShardsEpoch) {
+  CodingFixture fixture;
+  const std::string path = fixture.AddFile();
+  const pb::Extent extent = fixture.GetFirstExtent(path);
+  StaleReader reader(fixture);
+  ASSERT_NO_FATAL_FAILURE(fixture.CodeAllFiles());
+  std::optional<Result<Bytes>> data;
+  TaskScope read;
+  read.Spawn([&]() -> Task<> { data = co_await reader.storage().ReadExtent(extent); });
+  fixture.simulator().RunFor(5s);
+  ASSERT_FALSE(data.has_value());
+  reader.UpdateMap();
+  ASSERT_TRUE(fixture.RunUntil([&] { return data.has_value(); }));
+  EXPECT_TRUE(data.value_or(Bytes()).value().view() == fixture.files()[path]);
 }
 
 TEST(StripeReadTest, OnlyTheShardReportsADeletion) {

@@ -4,7 +4,6 @@
 #include <set>
 
 #include "storage/repair/group_catch_up.h"
-#include "support/storage_test_instance.h"
 #include "unit/coding/coding_fixture.h"
 
 namespace epochfs {
@@ -49,12 +48,10 @@ TEST(StripeRepairTest, NodeRejoinsWithItsOldDiskAtAnotherIndex) {
   const std::string path = fixture.AddFile();
   ASSERT_NO_FATAL_FAILURE(fixture.CodeAllFiles());
   const ReplicaGroup group = fixture.GetCodedGroup(path);
-  StorageTestInstance stale_reader(fixture.cluster(), "reader");
+  StaleReader stale_reader(fixture);
   const pb::Extent extent = fixture.GetFirstExtent(path);
-  ASSERT_OK(stale_reader.Run(stale_reader.storage().ReadExtent(extent)));
+  ASSERT_OK(fixture.simulator().Run(stale_reader.storage().ReadExtent(extent)));
   SimulatedNetwork& network = fixture.simulator().network();
-  for (const SimulatedProcess* server : fixture.cluster().processes())
-    network.Partition(stale_reader.process(), *server);
 
   SimulatedProcess& node = fixture.GetProcess(group.node_ids[0]);
   fixture.LoseNode(group.node_ids[0]);
@@ -70,7 +67,7 @@ TEST(StripeRepairTest, NodeRejoinsWithItsOldDiskAtAnotherIndex) {
             0);
   EXPECT_TRUE(HasFragment(fixture, path, 1));
   ASSERT_OK_AND_ASSIGN(const Bytes data,
-                       stale_reader.Run(stale_reader.storage().ReadExtent(extent)));
+                       fixture.simulator().Run(stale_reader.storage().ReadExtent(extent)));
   EXPECT_TRUE(data.view() == fixture.files()[path]);
   network.Heal();
   fixture.ExpectFilesIntact();
