@@ -35,7 +35,8 @@ struct TableReply {
 
   fuse_out_header header{};
   std::array<char, 256> body;
-  BytesList data;  // Replaces `body` for a read.
+  bool needs_path = false;  // The outcome depends on the path of a stat. Also set for a miss.
+  BytesList data;           // Replaces `body` for a read.
   std::unique_ptr<std::atomic<uint32_t>, CountDecrementer> unsent_guard;
 };
 

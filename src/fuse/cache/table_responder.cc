@@ -66,7 +66,8 @@ bool TableResponder::FindReply(std::string_view message, bool may_block, TableRe
     query.is_permission_check = IsPermissionCheck(*call);
     query.creates_no_file = !MayCreateFile(*call);
     std::string path;
-    if (header.opcode == FUSE_GETATTR && may_block && IsStatByPath(*call)) {
+    reply.needs_path = header.opcode == FUSE_GETATTR && IsStatByPath(*call);
+    if (reply.needs_path && may_block) {
       path = ReadAbsolutePath(inspector_, thread_id, *call);
       const std::string& prefix = mount_point_.native();
       if (path.starts_with(prefix) && path[prefix.size()] == '/')

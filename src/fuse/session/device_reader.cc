@@ -128,7 +128,7 @@ DeviceReader::Batch DeviceReader::ReceiveRequests() {
       if (result == ReadResult::kAnswered) ++hit_count;
     }
     batch.has_table_hits = hit_count > 0;
-    if (hit_count > 0 && active_thread_count_ == 0 && Clock::now() < busy_end_time_.load()) {
+    if (hit_count > 0 && active_thread_count_ == 0 && NeedsThread(/*is_event_loop=*/true)) {
       are_threads_stalled_ = false;
       ActivateThread();
     }
@@ -185,6 +185,7 @@ DeviceReader::ReadResult DeviceReader::ReadRequest(const MutableBytes& buffer, b
     const bool is_hit = responder_->FindReply(message, /*may_block=*/!is_event_loop, reply);
     should_wake_event_loop = !is_hit && QueueRequest(message);
     --held_query_count_;
+    if (reply.needs_path) stat_bursts_.RecordStat(Clock::now());
     if (is_hit) {
       WriteReply(device_, reply);
       if (reply.header.len >= kMinLargeReadSize) RecordLargeRead(static_cast<pid_t>(header.pid));
@@ -218,6 +219,14 @@ void DeviceReader::RecordLargeRead(pid_t thread_id) {
   const Clock::time_point now = Clock::now();
   if (now - last_large_read_time_.exchange(now) <= kWindowDuration)
     large_reads_end_time_ = busy_end_time_ = now + kBusyDuration;
+}
+
+// An event loop that polls is faster for a burst than a thread that blocks.
+bool DeviceReader::NeedsThread(bool is_event_loop) const {
+  const Clock::time_point now = Clock::now();
+  return now < busy_end_time_.load() ||
+         (stat_bursts_.IsBurstActive(now) &&
+          (!is_event_loop || runtime_.GetTime() >= runtime_.latency_bound_expiry()));
 }
 
 void DeviceReader::WakeEventLoop() {
@@ -257,7 +266,7 @@ void DeviceReader::ReadWhileActive(const MutableBytes& buffer) {
     if (thread_count > 1 + copying_thread_count_ &&
         active_thread_count_.compare_exchange_strong(thread_count, thread_count - 1))
       return;
-    if (Clock::now() >= busy_end_time_.load()) break;
+    if (!NeedsThread(/*is_event_loop=*/false)) break;
     WaitUntilReadable(device_, kPollTimeoutMs);
   }
   if (--active_thread_count_ == 0) WakeEventLoop();

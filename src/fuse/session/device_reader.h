@@ -10,6 +10,7 @@
 
 #include "base/bytes.h"
 #include "fuse/cache/table_responder.h"
+#include "fuse/session/stat_burst_detector.h"
 #include "runtime/system_runtime.h"
 
 namespace epochfs::fuse {
@@ -54,6 +55,7 @@ class DeviceReader {
   bool HasLargeReads() const {
     return std::chrono::steady_clock::now() < large_reads_end_time_.load();
   }
+  bool NeedsThread(bool is_event_loop) const;
   void WakeEventLoop();
   void ActivateThread();
   void RunThread();
@@ -82,6 +84,7 @@ class DeviceReader {
   std::atomic<uint64_t> thread_read_count_ = 0;
   std::atomic<uint32_t> held_query_count_ = 0;  // Read, but neither answered nor queued.
   std::atomic<int> error_number_ = 0;
+  StatBurstDetector stat_bursts_;
 
   std::atomic<pid_t> last_large_read_thread_id_ = 0;
   std::atomic<std::chrono::steady_clock::time_point> last_large_read_time_;  // Of a new caller.
