@@ -70,6 +70,9 @@ with 8 mounts, at a load average of 60 to 85 that changed the rate by itself:
 A call that is already in the kernel's queue must not wait for an admission, because it may hold the lock. That phase lasted a fixed 32 changes. It now ends when a thread
 makes its second change.
 
+With twice the capacity offered, an admitted call needed more than the fixed 10 ms to reach its change, so admissions expired and the kernel's queue filled again. The timeout is now four
+mean changes, and the reply table answers an admitted thread too. Together they took the p99 of a `stat` in the shared directory from 1,442 to 133 ms (one run each).
+
 Admitting creates before renames and unlinks would lower the main job's p99, but only by moving the wait to calls that it does not time. It was not built.
 
 ## Directory times

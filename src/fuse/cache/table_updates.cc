@@ -33,7 +33,8 @@ void ApplyHits(MountState& mount, pid_t thread_id, const ReplyTable::Hits& hits)
         thread, {hits.step_node_id, hits.is_step_lookup ? lookup.name : ""}, hits.step_time);
   }
   thread->AddRequests(hits.count - hits.step_count);
-  if (hits.trace != ReplyTable::Hits::Trace::kUnchanged) thread->trace = {};
+  if (hits.trace != ReplyTable::Hits::Trace::kUnchanged)
+    thread->trace = {.admission = thread->trace.admission};  // See Request::KeepAdmission.
   if (hits.trace == ReplyTable::Hits::Trace::kLastLookup)
     thread->trace.lookup_history = LookupHistory(lookup);
   if (!hits.has_lookup) return;

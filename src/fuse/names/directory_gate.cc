@@ -109,11 +109,13 @@ void DirectoryGate::AdmitWaiters(Directory& directory) {
       directory.expiry_timer.is_armed()) {
     return;
   }
-  runtime_.StartTimer(directory.expiry_timer, runtime_.GetDeadline(kAdmissionTimeout),
-                      [this, &directory] {
-                        ResetAdmissions(directory);
-                        AdmitWaiters(directory);
-                      });
+  // On an overloaded mount, an admitted call needs longer to reach its change.
+  const Duration timeout =
+      std::clamp(4 * directory.mean_duration, kMinAdmissionTimeout, kMaxAdmissionTimeout);
+  runtime_.StartTimer(directory.expiry_timer, runtime_.GetDeadline(timeout), [this, &directory] {
+    ResetAdmissions(directory);
+    AdmitWaiters(directory);
+  });
 }
 
 void DirectoryGate::ResetAdmissions(Directory& directory) {

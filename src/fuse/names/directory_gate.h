@@ -24,8 +24,10 @@ class DirectoryGate {
  public:
   // With one, the lock would be idle while an admitted rename walks its second path.
   static constexpr uint32_t kMaxAdmittedCount = 2;
-  // An admitted call may send no change. After this long without any, its admission expires.
-  static constexpr Duration kAdmissionTimeout = 10ms;
+  // An admitted call may send no change. Its admission expires after the duration of a few changes
+  // without any, within these limits.
+  static constexpr Duration kMinAdmissionTimeout = 10ms;
+  static constexpr Duration kMaxAdmissionTimeout = 100ms;
   static constexpr Duration kContentionTimeout = 250ms;
 
   enum class Admission : uint64_t {};  // 0 for none.

@@ -82,11 +82,11 @@ TEST_F(DirectoryGateTest, UnusedAdmissionsExpire) {
   simulator_.Run([&]() -> Task<> {
     co_await RunChanges(/*thread_count=*/20, 100us);
     StartWaiters(10);
-    co_await Sleep(DirectoryGate::kAdmissionTimeout + 1ms);
+    co_await Sleep(DirectoryGate::kMinAdmissionTimeout + 1ms);
     co_await RunChange(/*thread_id=*/1, admissions_[0], 1ms);
     co_await Sleep(1ms);
     EXPECT_EQ(admissions_.size(), 2 * DirectoryGate::kMaxAdmittedCount);
-    co_await Sleep(10 * DirectoryGate::kAdmissionTimeout);
+    co_await Sleep(10 * DirectoryGate::kMinAdmissionTimeout);
     EXPECT_EQ(admissions_.size(), 10U);
   });
 }
