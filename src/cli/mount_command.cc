@@ -32,6 +32,7 @@ struct MountArguments {
   bool should_detach = false;
   // Several mounts need not share this, because the kernel reclaims the cache under pressure.
   uint64_t cache_size = sysconf(_SC_PHYS_PAGES) * sysconf(_SC_PAGESIZE) / 2 / kMiB * kMiB;
+  bool should_retain_locks = false;
   uint32_t retry_seconds = 0;
   bool are_clones_enabled = kAreClonesEnabledByDefault;
   std::string metrics_address;
@@ -50,6 +51,8 @@ Status ApplyOptions(MountArguments& arguments) {
       arguments.subdirectory = value;
     } else if (name == "cache-size") {
       ASSIGN_OR_RETURN(arguments.cache_size, ParseSize(value));
+    } else if (option == "retain-locks") {
+      arguments.should_retain_locks = true;
     } else if (name == "retry-seconds") {
       if (!absl::SimpleAtoi(value, &arguments.retry_seconds)) {
         return MakeError(ErrorCode::kInvalidArgument,
@@ -120,6 +123,7 @@ Task<Status> RunClient(SystemRuntime& runtime, const MountArguments& arguments,
   ClientOptions options = MakeProcessClientOptions(access.map_addresses);
   options.mount_point = arguments.mount_point;
   options.data_cache_bytes = arguments.cache_size;
+  options.should_retain_locks = arguments.should_retain_locks;
   Client client(pool, std::move(options));
   CO_RETURN_IF_ERROR(co_await StartClient(runtime, client, arguments.retry_seconds * 1s));
   const Result<InodeId> root_inode = co_await ResolveSubdirectory(client, arguments.subdirectory);
@@ -179,6 +183,7 @@ void AddMountCommand(Command root) {
   mount.AddFlag("-d,--detach", &arguments.should_detach, "Run in the background once mounted");
   mount.AddOption("--log-file", &arguments.log_path, "The file to which -d appends the log");
   mount.AddSizeOption("--cache-size", &arguments.cache_size, "Memory for cached file data");
+  mount.AddFlag("--retain-locks", &arguments.should_retain_locks, "Answer repeated lock changes locally, which speeds up SQLite");
   mount.AddOption("--retry-seconds", &arguments.retry_seconds,
                   "How long to keep trying while the cluster is unavailable");
   mount.AddOption("--metrics-address", &arguments.metrics_address, "HOST:PORT for GET /metrics");
@@ -186,7 +191,7 @@ void AddMountCommand(Command root) {
       .AddOption(
           "-o,--options", &arguments.options,
           "Mount options, such as ro or allow_other, and config=, subdir=, log-file=, cache-size=, "
-          "retry-seconds=, metrics-address=, clones and noclones")
+          "retain-locks, retry-seconds=, metrics-address=, clones and noclones")
       .SetOneArgumentPerUse();
 }
 

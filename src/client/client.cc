@@ -403,7 +403,7 @@ PendingOperations::Guard Client::RecordAbandonedMutation() {
 
 Task<Status> Client::WaitForLock(FileHandle file, const pb::FileLock& lock, uint64_t wait_id) {
   const auto wait = [&](ClientInstance& instance, const FilePointer& open_file) {
-    return FindLockConflict(instance.sessions(), open_file, lock, /*should_wait=*/true, wait_id);
+    return WaitForLockRelease(instance, open_file, lock, wait_id);
   };
   CO_RETURN_IF_ERROR(co_await supervisor_->RunQuery(BindFile(*supervisor_, file, wait)));
   co_return {};

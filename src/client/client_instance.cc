@@ -97,6 +97,7 @@ Task<Status> ClientInstance::Shutdown() {
   co_await file_writer_.CloseAllStreams();
   is_closing_sessions_ = true;
   check_answers_.Cancel();
+  retained_locks_.Clear();
   CancelKernelCacheUpdates();
   co_await sessions_.CloseAll();
   co_return {};
@@ -141,6 +142,7 @@ Task<> ClientInstance::AnswerCheck(pb::Revocation check) {
       co_await options_.kernel_cache_observer->WaitForPageReads(inode_id);
       co_await WaitForUnlocks(context_.runtime, options_, held_locks_, inode_id);
     }
+    co_await retained_locks_.ReleaseFile(inode_id);
   } else if (check.check() == pb::Revocation::KERNEL_CACHE) {
     co_await UpdateKernelCache(check);
   } else if (check.check() == pb::Revocation::SYNCHRONOUS_COMMITS) {

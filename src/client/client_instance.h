@@ -3,7 +3,7 @@
 #include <memory>
 
 #include "client/files/file_reader.h"
-#include "client/files/held_locks.h"
+#include "client/files/retained_locks.h"
 #include "client/namespace/namespace_writer.h"
 
 namespace epochfs {
@@ -27,6 +27,7 @@ class ClientInstance final : private SessionObserver {
   NamespaceWriter& namespace_writer() { return namespace_writer_; }
   FileReader& file_reader() { return file_reader_; }
   FileWriter& file_writer() { return file_writer_; }
+  RetainedLocks& retained_locks() { return retained_locks_; }
 
   // With O_TRUNC, only the end of the instance may cancel Open. That always holds for Create.
   Task<Result<OpenResult>> Open(Credentials caller, InodeId inode_id, int flags);
@@ -76,6 +77,7 @@ class ClientInstance final : private SessionObserver {
   FileWriter file_writer_{context_, sessions_, cache_};
   NamespaceWriter namespace_writer_{context_.runtime, sessions_, cache_, namespace_reader_,
                                     file_writer_};
+  RetainedLocks retained_locks_{context_, sessions_};
   bool is_closing_sessions_ = false;
   TaskScope check_answers_;
   TaskScope kernel_cache_updates_;

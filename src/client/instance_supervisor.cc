@@ -213,6 +213,7 @@ void InstanceSupervisor::CancelOperations() {
   background_queries_.Cancel();
   mutations_.Cancel();
   reclaims_.Cancel();
+  instance_->retained_locks().Clear();
   held_locks_.RecordEviction();
   for (auto& [handle, state] : files_) state.file.reset();
 }

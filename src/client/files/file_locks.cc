@@ -11,11 +11,9 @@ namespace {
 constexpr int kMaxDrainIterationCount = 512;
 
 Task<Status> SendLockRequest(ClientInstance& instance, HeldLocks::Owner& owner, pb::FileLock lock) {
-  const InodeId inode_id = owner.key.inode_id;
-  auto request = MakeInodeRequest<pb::LockRequest>(owner.credentials, inode_id);
-  *request.mutable_lock() = lock;
-  CO_RETURN_IF_ERROR(co_await instance.sessions().GetSession(inode_id).Mutate(
-      metadata_methods::kSetLock, request));
+  const Status status = co_await SendLockChange(instance.sessions(), owner, lock);
+  instance.retained_locks().RecordResponse(owner, lock, status);
+  CO_RETURN_IF_ERROR(status);
   // Within the instance's task, so that no eviction separates the grant from its record.
   if (lock.type() != pb::FileLock::UNLOCK)
     HeldLocks::RecordGrant(owner, lock, instance.context().rpc.instance_id());
@@ -48,7 +46,43 @@ Task<Status> ReleaseLock(InstanceSupervisor& supervisor, HeldLocks::Owner& owner
   });
 }
 
+// Returns false if the shard must get `lock`.
+bool TryChangeLocally(InstanceSupervisor& supervisor, const HeldLocks::OwnerPointer& owner,
+                      FileHandle handle, const pb::FileLock& lock) {
+  if (!supervisor.options().should_retain_locks || !supervisor.IsInstanceUsable() ||
+      !supervisor.FindFile(handle)) {
+    return false;
+  }
+  ClientInstance& instance = supervisor.instance();
+  HeldLocks& locks = supervisor.held_locks();
+  const bool is_unlock = lock.type() == pb::FileLock::UNLOCK;
+  // Level 2 has no client that takes a conflict as final without asking its holder. With a page
+  // grant, a retained range would make an eviction poison the file.
+  if (instance.context().map_follower.map().feature_level() < FeatureLevel::kLevel2 ||
+      instance.file_writer().ExcludesOtherPages(owner->key.inode_id) ||
+      !instance.retained_locks().TryOmitRequest(owner, lock) ||
+      (!is_unlock && !locks.RecordRequest(*owner))) {
+    return false;
+  }
+  if (is_unlock) {
+    locks.RecordUnlock(*owner, lock);
+  } else {
+    HeldLocks::RecordGrant(*owner, lock, instance.context().rpc.instance_id());
+  }
+  return true;
+}
+
 }  // namespace
+
+Task<Status> SendLockChange(ShardSessions& sessions, const HeldLocks::Owner& owner,
+                            const pb::FileLock& lock) {
+  const InodeId inode_id = owner.key.inode_id;
+  auto request = MakeInodeRequest<pb::LockRequest>(owner.credentials, inode_id);
+  *request.mutable_lock() = lock;
+  CO_RETURN_IF_ERROR(
+      co_await sessions.GetSession(inode_id).Mutate(metadata_methods::kSetLock, request));
+  co_return {};
+}
 
 Task<Status> SetFileLock(InstanceSupervisor& supervisor, FileHandle handle, pb::FileLock lock) {
   CO_ASSIGN_OR_RETURN(const InodeId inode_id, supervisor.FindInodeId(handle));
@@ -75,6 +109,7 @@ Task<Status> SetFileLock(InstanceSupervisor& supervisor, FileHandle handle, pb::
   Task<> earlier_mutations = supervisor.abandoned_mutations().WaitForEarlier();
   const Semaphore::Permit permit = co_await owner->file_mutex->Acquire();
   if (lock.type() != pb::FileLock::EXCLUSIVE) co_await std::move(earlier_mutations);
+  if (TryChangeLocally(supervisor, owner, handle, lock)) co_return {};
   if (!is_unlock) co_return co_await AcquireLock(supervisor, *owner, handle, lock);
   CO_RETURN_IF_ERROR(co_await ReleaseLock(supervisor, *owner, lock));
   if (owner->is_intact || !HasErrorCode(supervisor.FindFile(handle), ErrorCode::kIo)) co_return {};
@@ -98,6 +133,14 @@ Task<Result<std::optional<pb::FileLock>>> FindLockConflict(ShardSessions& sessio
     if (!reply.message.has_conflict()) co_return std::nullopt;
     if (reply.message.is_confirmed()) co_return reply.message.conflict();
   }
+}
+
+Task<Status> WaitForLockRelease(ClientInstance& instance, std::shared_ptr<OpenFile> file,
+                                pb::FileLock lock, uint64_t wait_id) {
+  const std::shared_ptr<void> suspension = co_await instance.retained_locks().SuspendRetention();
+  CO_RETURN_IF_ERROR(co_await FindLockConflict(instance.sessions(), std::move(file),
+                                               std::move(lock), /*should_wait=*/true, wait_id));
+  co_return {};
 }
 
 Task<> WaitForUnlocks(Runtime& runtime, const ClientOptions& options, const HeldLocks& locks,

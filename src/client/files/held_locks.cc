@@ -9,13 +9,13 @@ namespace {
 
 constexpr size_t kMaxReportedLockCount = 8;
 
-HeldLocks::Ranges::interval_type GetRange(const pb::FileLock& lock) {
-  using Interval = HeldLocks::Ranges::interval_type;
+}  // namespace
+
+HeldLocks::Ranges::interval_type HeldLocks::GetRange(const pb::FileLock& lock) {
+  using Interval = Ranges::interval_type;
   return lock.is_flock() ? Interval::right_open(0, UINT64_MAX)
                          : Interval::right_open(lock.begin(), lock.end());
 }
-
-}  // namespace
 
 std::vector<pb::FileLock> HeldLocks::Owner::ListLocks() const {
   std::vector<pb::FileLock> locks;

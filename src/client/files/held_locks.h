@@ -51,6 +51,8 @@ class HeldLocks {
   // An owner exists while it is in use or has a handle.
   using OwnerPointer = std::shared_ptr<Owner>;
 
+  static Ranges::interval_type GetRange(const pb::FileLock& lock);
+
   OwnerPointer FindOrAddOwner(const Key& key);
   // Returns nullptr if the owner does not exist.
   OwnerPointer FindOwner(const Key& key);
