@@ -14,9 +14,11 @@ from pathlib import Path
 from checker.history import JsonObject
 from harness import EPOCHFS, Cluster
 from harness.program import Argument
+from scale.disk_usage import DiskUsage, measure_file_rate_limit
 from scale.sampling import MachineUsage
 
-MAIN_JOB_OPTIONS = ("--warmup", "12", "--interval", "10")
+WARMUP_S = 12
+MAIN_JOB_OPTIONS = ("--warmup", str(WARMUP_S), "--interval", "10")
 OTHER_CASE_OPTIONS = ("--seconds", "10", "--max-bytes", "10GiB")
 PHASES = ("write", "read")
 RATE_KEYS = {"appends": "operations_per_s", "streams": "mib_per_s"}
@@ -46,13 +48,24 @@ def run_case(options: argparse.Namespace, case: str, target: Sequence[Argument])
     if rate:
         command += ["--rate", rate]
     command += shlex.split(options.bench_options)
+    disk_usage = None
+    if options.disk_limit and name == "main":
+        # The benchmark first creates its directories and reference files.
+        disk_usage = DiskUsage(Path(options.directory), WARMUP_S + 1, options.seconds - 1)
+        disk_usage.start()
     machine_usage = MachineUsage()
     result = subprocess.run(list(map(str, command)), capture_output=True, text=True)
     if result.returncode != 0:
         print(f"{case} failed: {result.stderr[-300:]}", flush=True)
         return False
     usage = "busy={busy_percent}% steal={steal_percent}%".format(**machine_usage.take_sample())
-    print(case, format_report(name, json.loads(result.stdout)), usage, flush=True)
+    report = json.loads(result.stdout)
+    if disk_usage:
+        files_per_s = report["write"]["files_per_s"]
+        limit = measure_file_rate_limit(Path(options.directory))
+        usage += f" {disk_usage.format_per_file(files_per_s)}"
+        usage += f" disk_limit={limit:.0f} disk_share={files_per_s / limit:.0%}"
+    print(case, format_report(name, report), usage, flush=True)
     return True
 
 
@@ -90,6 +103,11 @@ def main() -> int:
     add_option("--cluster-options", default="--storage-quota 8GiB", help="of `cluster up`")
     add_option("--bench-options", default="", help="such as another file system's --mounts")
     add_option("--setup-command", help="a shell command to run first, in the first mount")
+    add_option(
+        "--disk-limit",
+        action="store_true",
+        help="report the main job's disk requests per file, and its share of fio's bandwidth",
+    )
     add_option("--program", default=EPOCHFS, help="the load generator, or libcephfs_benchmark")
     options = parser.parse_args()
     results = []
