@@ -76,6 +76,7 @@ struct BlockingFile {
   bool is_direct;
   bool supports_async_writes = false;
   uint64_t initial_size = 0;
+  uint64_t inode_number = 0;
 };
 
 Result<BlockingFile> OpenBlockingFile(const std::string& path, DiskFileOptions options) {
@@ -89,7 +90,10 @@ Result<BlockingFile> OpenBlockingFile(const std::string& path, DiskFileOptions o
   BlockingFile file{
       .path = path, .descriptor = std::move(descriptor), .is_direct = options.is_direct};
   file.supports_async_writes = file.is_direct && AsyncWriter::SupportsFile(file.descriptor.get());
-  ASSIGN_OR_RETURN(file.initial_size, file.GetSize());
+  struct stat attributes{};
+  if (fstat(file.descriptor.get(), &attributes) != 0) return MakeSystemError(errno, "stat " + path);
+  file.initial_size = attributes.st_size;
+  file.inode_number = attributes.st_ino;
   return file;
 }
 
@@ -144,11 +148,9 @@ class LocalFile final : public DiskFile {
 
   // Asks for no timestamp, because that would make each following write update the inode.
   Status CheckPath() override {
-    struct statx opened{};
     struct statx named{};
-    if (statx(file_->descriptor.get(), "", AT_EMPTY_PATH, STATX_INO, &opened) == 0 &&
-        statx(AT_FDCWD, file_->path.c_str(), 0, STATX_INO, &named) == 0 &&
-        opened.stx_ino == named.stx_ino) {
+    if (statx(AT_FDCWD, file_->path.c_str(), 0, STATX_INO, &named) == 0 &&
+        named.stx_ino == file_->inode_number) {
       return {};
     }
     return MakeError(ErrorCode::kIo, "path={} was deleted or replaced while in use", file_->path);
