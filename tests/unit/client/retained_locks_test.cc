@@ -10,17 +10,13 @@ class RetainedLocksTest : public EvictedLockFixture {
   explicit RetainedLocksTest(FeatureLevel level = kHighestFeatureLevel)
       : EvictedLockFixture(level, {.should_retain_locks = true}) {}
 
-  uint64_t GetTraceCount(const std::string& name) {
-    const auto& counts = simulator_.trace_point_counts();
-    return counts.contains(name) ? counts.at(name) : 0;
-  }
   // Returns whether the shard still has `lock`, which the holder has then unlocked.
   bool RetainLock(const pb::FileLock& lock) {
-    const uint64_t omitted_count = GetTraceCount("lock.request_omitted");
+    const uint64_t omitted_count = simulator_.GetTracePointCount("lock.request_omitted");
     for (int count = 0; count < 50; ++count) {
       EXPECT_OK(SetLock(holder_, file_, lock));
       EXPECT_OK(SetLock(holder_, file_, MakeLock(kUnlock, lock.begin(), lock.end())));
-      if (GetTraceCount("lock.request_omitted") > omitted_count) return true;
+      if (simulator_.GetTracePointCount("lock.request_omitted") > omitted_count) return true;
     }
     return false;
   }
@@ -127,8 +123,8 @@ TEST_F(RetainedLocksTest, EveryAnswerMatchesAModelThroughFailovers) {
     if (random.DrawBoolean(0.8)) change_lock(owner, kUnlock, 0, kByteCount);
     simulator_.RunFor(random.DrawDuration({0s, 400ms}));
   }
-  EXPECT_GT(GetTraceCount("lock.request_omitted"), 300U);
-  EXPECT_GT(GetTraceCount("lock.retention_ended_early"), 10U);
+  EXPECT_GT(simulator_.GetTracePointCount("lock.request_omitted"), 300U);
+  EXPECT_GT(simulator_.GetTracePointCount("lock.retention_ended_early"), 10U);
 }
 
 }  // namespace

@@ -14,14 +14,10 @@ class CopyingStore : public StoreFixture {
   explicit CopyingStore(uint64_t seed = 1) : StoreFixture(seed) { EnableCommitCopies(); }
   ~CopyingStore() { simulator().Shutdown(); }
 
-  uint64_t GetTraceCount(const std::string& name) {
-    const auto& counts = simulator().trace_point_counts();
-    return counts.contains(name) ? counts.at(name) : 0;
-  }
   // Only a log that overwrites a prepared file makes copies.
   Task<> AppendUntilCopied(LogKind log) {
-    const uint64_t copy_count = GetTraceCount("storage.commit_copied");
-    while (GetTraceCount("storage.commit_copied") == copy_count)
+    const uint64_t copy_count = simulator().GetTracePointCount("storage.commit_copied");
+    while (simulator().GetTracePointCount("storage.commit_copied") == copy_count)
       CO_ASSERT_OK(co_await Append(++last_number_, 0, 100, pb::SPACE_CLASS_JOURNAL, log));
   }
   // Returns the path of the container file that has `pattern`, and its offset there.
@@ -193,7 +189,7 @@ TEST(DamagedLogTest, LosesNoAcknowledgedRecordWithoutAReport) {
       continue;
     }
     log.RunInStore([&] { return log.VerifyAcknowledgedLengths(); });
-    restoration_count += static_cast<int>(log.GetTraceCount("storage.commit_restored"));
+    restoration_count += static_cast<int>(log.simulator().GetTracePointCount("storage.commit_restored"));
   }
   EXPECT_GT(restoration_count, 20);
   EXPECT_GT(loss_count, 20);
