@@ -183,7 +183,8 @@ void AddMountCommand(Command root) {
   mount.AddFlag("-d,--detach", &arguments.should_detach, "Run in the background once mounted");
   mount.AddOption("--log-file", &arguments.log_path, "The file to which -d appends the log");
   mount.AddSizeOption("--cache-size", &arguments.cache_size, "Memory for cached file data");
-  mount.AddFlag("--retain-locks", &arguments.should_retain_locks, "Answer repeated lock changes locally, which speeds up SQLite");
+  mount.AddFlag("--retain-locks", &arguments.should_retain_locks,
+                "Answer repeated lock changes locally, which speeds up SQLite");
   mount.AddOption("--retry-seconds", &arguments.retry_seconds,
                   "How long to keep trying while the cluster is unavailable");
   mount.AddOption("--metrics-address", &arguments.metrics_address, "HOST:PORT for GET /metrics");

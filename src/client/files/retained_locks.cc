@@ -107,7 +107,8 @@ Task<> RetainedLocks::RunReleases(InodeId inode_id, File& file) {
   Runtime& runtime = context_.runtime;
   do {
     if (!file.is_release_requested)
-      co_await runtime.WaitUntil(file.release_requested, runtime.GetDeadline(kMaxRetentionDuration));
+      co_await runtime.WaitUntil(file.release_requested,
+                                 runtime.GetDeadline(kMaxRetentionDuration));
     if (file.owner) co_await ReleaseRanges(file);
     file.is_release_requested = false;
     file.release_ended.NotifyAll();

@@ -55,7 +55,7 @@ class RetainedLocks {
 
   InstanceContext& context_;
   ShardSessions& sessions_;
-  std::map<InodeId, File> files_;                           // Those with a recent lock change.
+  std::map<InodeId, File> files_;                               // Those with a recent lock change.
   std::shared_ptr<void> suspension_ = std::make_shared<int>();  // Each suspension has a copy.
   TaskScope releases_;
 };

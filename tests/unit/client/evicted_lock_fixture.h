@@ -16,11 +16,12 @@ class EvictedLockFixture : public testing::Test {
   static constexpr pb::FileLock::Type kUnlock = pb::FileLock::UNLOCK;
   static constexpr uint32_t kProcessId = 4321;
 
-  explicit EvictedLockFixture(FeatureLevel feature_level = kHighestFeatureLevel, ClientOptions holder_options = {.process_id = kProcessId})
+  explicit EvictedLockFixture(FeatureLevel feature_level = kHighestFeatureLevel,
+                              ClientOptions holder_options = {.process_id = kProcessId})
       : cluster_(simulator_, {.shard_count = 2,
                               .metadata_server_count = 3,
                               .map = {.feature_level = feature_level}}),
- holder_(cluster_.AddClient(std::move(holder_options))) {
+        holder_(cluster_.AddClient(std::move(holder_options))) {
     for (int index = 0; directories_[0].empty() || directories_[1].empty(); ++index) {
       const std::string path = fmt::format("/directory-{}", index);
       directories_.at(ToInteger(GetShard(RunTask(MakeDirectory(other_, path)).value()))) = path;

@@ -91,13 +91,15 @@ class RetainedLocksAtLevel1Test : public RetainedLocksTest {
 
 TEST_F(RetainedLocksAtLevel1Test, RetainsNothing) { EXPECT_FALSE(RetainLock(MakeLock(kShared))); }
 
-// Owners 0 and 1 share a client. Most requests are of owner 0, as its ranges are retained only then.
+// Owners 0 and 1 share a client. Most requests are of owner 0, as its ranges are retained only
+// then.
 TEST_F(RetainedLocksTest, EveryAnswerMatchesAModelThroughFailovers) {
   constexpr size_t kOwnerCount = 3;
   constexpr uint64_t kByteCount = 6;
   std::array<std::array<pb::FileLock::Type, kByteCount>, kOwnerCount> types{};
   RandomSource& random = simulator_.random();
-  const auto change_lock = [&](size_t owner, pb::FileLock::Type type, uint64_t begin, uint64_t end) {
+  const auto change_lock = [&](size_t owner, pb::FileLock::Type type, uint64_t begin,
+                               uint64_t end) {
     bool has_conflict = false;
     for (size_t other = 0; other < kOwnerCount; ++other) {
       for (uint64_t byte = begin; byte < end && other != owner && type != kUnlock; ++byte)

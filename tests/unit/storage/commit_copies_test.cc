@@ -189,7 +189,8 @@ TEST(DamagedLogTest, LosesNoAcknowledgedRecordWithoutAReport) {
       continue;
     }
     log.RunInStore([&] { return log.VerifyAcknowledgedLengths(); });
-    restoration_count += static_cast<int>(log.simulator().GetTracePointCount("storage.commit_restored"));
+    restoration_count +=
+        static_cast<int>(log.simulator().GetTracePointCount("storage.commit_restored"));
   }
   EXPECT_GT(restoration_count, 20);
   EXPECT_GT(loss_count, 20);
