@@ -39,12 +39,15 @@ void BusyPollPolicy::RecordEvent() {
   credit_ += is_latency_bound ? interval : -kPenaltyWeight * interval;
   credit_ = std::clamp<Duration>(credit_, 0s, kMaxCredit);
   if (active_count_ > 1) last_overlap_time_ = now;
-  if (credit_ < kMinCredit) return;
+  const bool has_credit = credit_ >= kMinCredit;
+  // A caller such as tar spreads its requests over many servers, none of which gains credit.
+  if (!has_credit && role_ == ProcessRole::kClient) return;
   runtime_.ReachTracePoint("runtime.busy_poll");
   const TimePoint deadline = now + kMaxEventInterval;
   if (role_ != ProcessRole::kStorageNode) runtime_.set_latency_bound_expiry(deadline);
   // One sequential caller keeps only one thread busy, so the polling ones delay no work.
-  runtime_.BusyPollUntil(deadline, /*can_share_core=*/now >= last_overlap_time_ + kOverlapHoldTime);
+  runtime_.BusyPollUntil(
+      deadline, /*can_share_core=*/has_credit && now >= last_overlap_time_ + kOverlapHoldTime);
 }
 
 }  // namespace epochfs

@@ -13,7 +13,7 @@ namespace epochfs {
 // Infrequent, bursty or concurrent calls gain less than polling costs. See journal/polling.md.
 //
 // Only a client can tell such a caller from independent arrivals, so its requests carry a mark, and
-// servers count only the marked ones.
+// a server polls after each marked one. If those are infrequent, it does so only on a spare core.
 class BusyPollPolicy {
   struct OperationFinisher {
     void operator()(BusyPollPolicy* policy) const { policy->FinishOperation(); }

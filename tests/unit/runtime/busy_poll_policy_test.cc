@@ -30,7 +30,7 @@ class BusyPollPolicyTest : public testing::Test {
 
   Simulator simulator_{/*seed=*/1};
   std::optional<BusyPollPolicy> policy_{std::in_place, simulator_.driver(),
-                                        BusyPollPolicy::ProcessRole::kShard};
+                                        BusyPollPolicy::ProcessRole::kClient};
 };
 
 TEST_F(BusyPollPolicyTest, PollsDuringFastSequentialOperations) {
@@ -41,6 +41,7 @@ TEST_F(BusyPollPolicyTest, PollsDuringFastSequentialOperations) {
 }
 
 TEST_F(BusyPollPolicyTest, PollsBesideAFewConcurrentOperations) {
+  SetRole(BusyPollPolicy::ProcessRole::kShard);
   const auto concurrent_operations = StartOperations(8);
   RunOperations(300, 500us, 100us);
   EXPECT_GT(GetPollCount(), 100U);
@@ -71,6 +72,7 @@ TEST_F(BusyPollPolicyTest, BlocksDuringIndependentArrivals) {
 }
 
 TEST_F(BusyPollPolicyTest, PollsDuringManyOperationsThatEachTakeLong) {
+  SetRole(BusyPollPolicy::ProcessRole::kShard);
   auto operations = StartOperations(64);
   for (size_t index = 0; index < 500; ++index) {
     simulator_.RunFor(500us);
@@ -80,7 +82,6 @@ TEST_F(BusyPollPolicyTest, PollsDuringManyOperationsThatEachTakeLong) {
 }
 
 TEST_F(BusyPollPolicyTest, ClientPollsAndMarksItsRequestsOnlyWithFewOperations) {
-  SetRole(BusyPollPolicy::ProcessRole::kClient);
   auto concurrent_operations = StartOperations(8);
   RunOperations(300, 500us, 100us);
   EXPECT_EQ(GetPollCount(), 0U);
@@ -100,7 +101,17 @@ TEST_F(BusyPollPolicyTest, StorageNodePollsWithoutMarkingItsRequests) {
   EXPECT_FALSE(MarksRequests());
 }
 
+TEST_F(BusyPollPolicyTest, ShardPollsAndMarksItsRequestsFromTheFirstMarkedRequest) {
+  SetRole(BusyPollPolicy::ProcessRole::kShard);
+  RunOperations(1, 500us, 100us);
+  EXPECT_GT(GetPollCount(), 0U);
+  EXPECT_TRUE(MarksRequests());
+  simulator_.RunFor(2ms);
+  EXPECT_FALSE(MarksRequests());
+}
+
 TEST_F(BusyPollPolicyTest, ServerBlocksDuringUnmarkedRequests) {
+  SetRole(BusyPollPolicy::ProcessRole::kShard);
   for (int index = 0; index < 1000; ++index) {
     const auto operation = policy_->StartOperation(/*may_be_latency_bound=*/false);
     simulator_.RunFor(500us);
