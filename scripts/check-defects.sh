@@ -57,4 +57,53 @@ check_defect 'copying from a node that has not registered' simulation_test '*.In
      if (!request.should_fence()) co_return co_await (this->*handler)(context, request);
    }
    const auto check_recipient ='
+cut=src/metadata/snapshots/cut_service.cc
+undo=src/metadata/versions/preserving_transaction.cc
+check_defect 'a cut without synchronous commits' simulation_test 'Snapshot*' \
+  "$cut" 'while (HasExclusiveStream(*session)) {' 'while (false) {'
+check_defect 'a freeze that skips round 1' snapshots_test '*.SuccessorRefuses*' \
+  "$cut" 'CheckRound(snapshot_id, synchronized_snapshot_id_)' 'cuts_.BeginRounds(snapshot_id, 1s)'
+check_defect 'synchronizing another writer' snapshots_test '*.SuccessorRefuses*' \
+  "$cut" '!= shard_.rpc.instance_id()' '== InstanceId{}'
+check_defect 'a check that covers only known streams' snapshots_test '*.CheckThatOvertakes*' \
+  src/client/client_instance.cc 'context_.synchronous_commits.RecordPending(' \
+  'if (file_writer_.HasStream(GetShard(inode_id))) context_.synchronous_commits.RecordPending('
+check_defect 'a new stream without the mode' snapshots_test '*.StreamThatOpensDuring*' \
+  src/metadata/files/stream_table.cc 'GetPendingSnapshotId(transaction)' '0'
+check_defect 'any response ends the mode' snapshots_test '*.SynchronousCommitsLast*' \
+  src/client/files/file_stream.cc 'reply->message.finished_snapshot_id()' \
+  'request.pending_snapshot_id()'
+check_defect 'exposing a write before its commit' snapshots_test '*.WriterDoesNotSee*' \
+  src/client/files/file_stream.cc 'write.mtime_ns, is_hidden)' 'write.mtime_ns, false)'
+check_defect 'a freeze with a prepared transaction' snapshots_test '*.RenameBetweenShards*' \
+  src/metadata/namespace/namespace_service.cc 'co_await participant_.WaitUntilNoneIsPrepared();' ''
+check_defect 'a freeze that lets attempts commit' snapshots_test '*.RenameBetweenShards*' \
+  src/metadata/namespace/namespace_service.cc 'decisions_.AbortPendingTransactions();' ''
+check_defect 'receiving a batch from after the cut' snapshots_test '*.SplitMovesNoEntry*' \
+  src/metadata/namespace/directory_splitter.cc 'GetLastCutId(transaction)' '0'
+check_defect 'a freeze with a batch in transit' snapshots_test '*.SplitMovesNoEntry*' \
+  src/metadata/namespace/namespace_service.cc 'co_await splitter_.WaitUntilBatchesAreDelivered();' ''
+check_defect 'ignoring an added shard' snapshots_test '*.ShardThatIsAdded*' \
+  src/metadata/snapshots/cut_rounds.cc 'freeze.shard_count() > shard_count' 'false'
+check_defect 'preserving the new value' snapshots_test '*.PreservesFilesWithManyExtents*' \
+  "$undo" 'EncodeUndoValue(old_value)' 'EncodeUndoValue(new_value ? new_value : old_value)'
+check_defect 'ignoring the rows of a deleted snapshot' snapshots_test '*.ChangesDuringThePurge*' \
+  "$undo" 'cuts_.deleted_cuts().rbegin()' 'cuts_.deleted_cuts().rend()'
+check_defect 'keeping absence markers' snapshots_test '*.TemporaryFilesLeave*' \
+  "$undo" 'new_value || !listed.is_absence_marker' 'true'
+check_defect 'deleting a segment that a snapshot has' snapshots_test '*.OrphanCollectorKeeps*' \
+  src/metadata/files/segment_ledger.cc '!is_passing_segments_ &&' 'false &&'
+check_defect 'excluding a file with two links' snapshots_test '*.ExclusionIsEvaluated*' \
+  src/metadata/snapshots/exclusion_checker.cc 'link_count() > 1' 'link_count() > 2'
+check_defect 'one exclusion result for all snapshots' snapshots_test '*.ExclusionIsEvaluated*' \
+  src/metadata/files/segment_ledger.cc \
+  'TryRetainSegment(transaction_, *usage, segment.inode_id, snapshot_id);' '(void)snapshot_id;'
+check_defect 'undo rows in the last reserve' snapshots_test '*.RemovalsThatPreserveRows*' \
+  "$undo" 'if (is_data_removal_)' 'if (false)'
+check_defect 'compacting retained segments' snapshots_test '*.CompactionOfAFullPool*' \
+  src/metadata/files/file_compactor.cc '!IsSegmentInSnapshot(transaction, *usage)' 'usage != nullptr'
+check_defect 'a lost cut that passes as deleted' snapshots_test '*.ShardThatHasLostItsCut*' \
+  src/metadata/snapshots/snapshot_reader.cc '!state.is_readable()' 'true'
+check_defect 'a cut after the deletion' snapshots_test '*.CutThatArrivesAfter*' \
+  "$cut" 'cuts_.FinishRounds(request.snapshot_id());' ''
 exit "$exit_code"

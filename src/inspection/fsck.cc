@@ -7,6 +7,7 @@
 #include "inspection/link_checker.h"
 #include "inspection/replica_verifier.h"
 #include "inspection/share_checker.h"
+#include "inspection/snapshot_verifier.h"
 #include "inspection/whole_inode_source.h"
 #include "runtime/for_each.h"
 #include "stream/extent_map.h"
@@ -96,6 +97,7 @@ Task<Status> Checker::CheckAllShards() {
   CO_ASSIGN_OR_RETURN(
       const int64_t scan_start_ns,
       co_await VisitInodes(source_, [&](InodeId inode_id) { return CheckInode(inode_id); }));
+  CO_RETURN_IF_ERROR(co_await VerifySnapshots(source_, replicas_, report_));
   CO_ASSIGN_OR_RETURN(const auto partitions, co_await source_.ListUnreachablePartitions());
   for (const InodeId partition : partitions)
     report_.AddProblem("partition={} is unreachable", partition);

@@ -25,6 +25,9 @@ struct FsckReport {
   uint64_t inode_count = 0;
   uint64_t entry_count = 0;
   uint64_t extent_count = 0;
+  // The metadata and the segments that only snapshots have.
+  uint64_t undo_row_count = 0;
+  uint64_t retained_segment_count = 0;
   uint64_t verified_replica_bytes = 0;
   // Inodes that a client changed while they were being checked, so that a check was inconclusive.
   uint64_t changed_inode_count = 0;

@@ -79,4 +79,19 @@ Task<Result<pb::InodeDump>> ClusterInodeSource::DumpPartition(pb::DirectorySplit
   co_return dump;
 }
 
+Task<Result<pb::CheckSnapshotRowsResponse>> ClusterInodeSource::CheckSnapshotRows(
+    ShardId shard_id, pb::SnapshotRowCursor cursor) {
+  if (map_follower_.map().feature_level() < FeatureLevel::kLevel2)
+    co_return pb::CheckSnapshotRowsResponse();
+  pb::CheckSnapshotRowsRequest request;
+  request.set_shard(ToInteger(shard_id));
+  *request.mutable_cursor() = std::move(cursor);
+  // A page needs up to a thousand disk reads in sequence.
+  CO_ASSIGN_OR_RETURN(auto page,
+                      co_await CallShard(rpc_, map_follower_, shard_id, kCheckSnapshotRows, request,
+                                         {.timeout = kTimeout, .hold_duration = kTimeout}));
+  CO_RETURN_IF_ERROR(co_await map_follower_.WaitForEpoch(Epoch{page.epoch()}, kTimeout));
+  co_return page;
+}
+
 }  // namespace epochfs

@@ -5,6 +5,7 @@
 #include "base/ids.h"
 #include "base/result.h"
 #include "proto/inspection.pb.h"
+#include "proto/snapshot_check.pb.h"
 #include "runtime/task.h"
 
 namespace epochfs {
@@ -25,6 +26,11 @@ class InodeSource {
   virtual Task<Result<pb::InodeDump>> DumpPartition(pb::DirectorySplit split, uint64_t cursor) {
     co_return co_await DumpInode(InodeId{split.partition()}, cursor);
   }
+  // A source without snapshots has no such rows.
+  virtual Task<Result<pb::CheckSnapshotRowsResponse>> CheckSnapshotRows(
+      ShardId /*shard_id*/, pb::SnapshotRowCursor /*cursor*/) {
+    co_return pb::CheckSnapshotRowsResponse();
+  }
 };
 
 using InodeVisitor = std::function<Task<Status>(InodeId)>;
@@ -43,6 +49,8 @@ class ClusterInodeSource : public InodeSource {
   Task<Result<pb::ListInodesResponse>> ListInodes(ShardId shard_id, uint64_t begin_inode) override;
   Task<Result<pb::InodeDump>> DumpInode(InodeId inode_id, uint64_t cursor) override;
   Task<Result<pb::InodeDump>> DumpPartition(pb::DirectorySplit split, uint64_t cursor) override;
+  Task<Result<pb::CheckSnapshotRowsResponse>> CheckSnapshotRows(
+      ShardId shard_id, pb::SnapshotRowCursor cursor) override;
 
  private:
   const RpcClient& rpc_;

@@ -19,6 +19,10 @@ class WholeInodeSource : public InodeSource {
     return source_.ListInodes(shard_id, begin_inode);
   }
   Task<Result<pb::InodeDump>> DumpInode(InodeId inode_id, uint64_t cursor) override;
+  Task<Result<pb::CheckSnapshotRowsResponse>> CheckSnapshotRows(
+      ShardId shard_id, pb::SnapshotRowCursor cursor) override {
+    return source_.CheckSnapshotRows(shard_id, std::move(cursor));
+  }
 
   // Returns the partitions that DumpInode was asked for, and that no split refers to.
   Task<Result<std::vector<InodeId>>> ListUnreachablePartitions();

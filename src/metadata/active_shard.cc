@@ -21,6 +21,7 @@ void ActiveShard::RegisterMethods(const ShardRoutes<ActiveShard>& routes) {
   QuotaAuthority::RegisterMethods(routes.Select(&ActiveShard::quota_authority_));
   CutService::RegisterMethods(routes.Select(&ActiveShard::cut_service_));
   ExclusionChecker::RegisterMethods(routes.Select(&ActiveShard::exclusion_checker_));
+  SnapshotInspector::RegisterMethods(routes.Select(&ActiveShard::snapshot_inspector_));
   SnapshotReader::RegisterMethods(routes.Select(&ActiveShard::snapshot_reader_));
   SnapshotAuthority::RegisterMethods(routes.Select(&ActiveShard::snapshot_authority_));
   FeedService::RegisterMethods(routes.Select(&ActiveShard::feed_service_));

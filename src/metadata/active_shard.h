@@ -21,6 +21,7 @@
 #include "metadata/snapshots/cut_service.h"
 #include "metadata/snapshots/exclusion_checker.h"
 #include "metadata/snapshots/snapshot_authority.h"
+#include "metadata/snapshots/snapshot_inspector.h"
 #include "metadata/snapshots/snapshot_reader.h"
 
 namespace epochfs {
@@ -91,6 +92,7 @@ class ActiveShard : public ShardServices {
                           [this] { return namespace_service_.FinishCrossShardChanges(); }};
   CutPurger cut_purger_{shard_, cuts_, deletions_};
   ExclusionChecker exclusion_checker_{shard_, cuts_, deletions_};
+  SnapshotInspector snapshot_inspector_{shard_, cuts_, exclusion_checker_};
   SnapshotReader snapshot_reader_{shard_, executor_};
   SnapshotAuthority snapshot_authority_{shard_, executor_};
   TaskScope background_tasks_;

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "proto/inspection.pb.h"
+#include "proto/snapshot_check.pb.h"
 #include "rpc/method.h"
 
 namespace epochfs {
@@ -18,5 +19,10 @@ inline constexpr Method<pb::RepairLinksRequest, pb::RepairLinksResponse> kRepair
     {383, "RepairInode", Role::kAdmin}};
 inline constexpr Method<pb::RepairLinksRequest, pb::RepairLinksResponse> kRemoveInvalidName{
     {384, "RemoveInvalidName", Role::kAdmin}};
+inline constexpr Method<pb::CheckSnapshotRowsRequest, pb::CheckSnapshotRowsResponse>
+    kCheckSnapshotRows{{467, "CheckSnapshotRows", Role::kServer | Role::kAdmin}};
+// Served by kSnapshotAuthorityShard.
+inline constexpr Method<pb::GetSnapshotTotalsRequest, pb::SnapshotTotals> kGetSnapshotTotals{
+    {468, "GetSnapshotTotals", Role::kAdmin}};
 
 }  // namespace epochfs

@@ -55,6 +55,13 @@ void ClusterSimulation::EnableCoding() {
   EXPECT_OK(simulator_.Run(cluster_.client().Call(kSetPoolCoding, request)));
 }
 
+void ClusterSimulation::EnableSnapshots() {
+  auto workload =
+      std::make_unique<SnapshotWorkload>(Workload::Context{simulator_, feed_}, cluster_);
+  snapshots_ = workload.get();
+  workloads_.push_back(std::move(workload));
+}
+
 Simulator::TracePointCounts ClusterSimulation::RunScenario() {
   CreateFiles();
   for (int round = 0; round < kRoundCount; ++round) {
@@ -118,6 +125,7 @@ Task<> ClusterSimulation::RunRound(Client& crashing_client) {
   TaskScope tasks;
   SpawnSteps(tasks);
   tasks.Spawn(RunStepsUntilCrash(crashing_client));
+  if (snapshots_ != nullptr) tasks.Spawn(faults_.StopServerDuringSnapshot());
   if (should_add_shards_) tasks.Spawn(faults_.AddShardsDuringFault());
   if (should_code_ && random_.DrawInteger(2) == 0) tasks.Spawn(faults_.InterruptCoding());
   if (should_change_membership_) {
@@ -179,10 +187,16 @@ Task<> ClusterSimulation::CheckOutcome(Client& client, Task<Status> operation) {
 void ClusterSimulation::ExpectLiveness() {
   EXPECT_TRUE(cluster_.RunUntilHealthy());
   EXPECT_TRUE(simulator_.Run(cluster_.WaitUntilShardsServe()));
-  EXPECT_TRUE(simulator_.RunUntil([&] {
+  const auto has_space = [&] {
     return std::ranges::none_of(
         kAllPools, [&](PoolId pool_id) { return cluster_.map().pool(pool_id).is_full(); });
-  }));
+  };
+  if (snapshots_ != nullptr && !simulator_.RunUntil(has_space, 1min)) {
+    // They retain a file with which a fault has filled the nodes.
+    simulator_.driver().ReachTracePoint("workload.snapshots_deleted_on_full_pool");
+    simulator_.Run(CheckOutcome(fixture_.DrawClient(), snapshots_->DeleteAllSnapshots()));
+  }
+  EXPECT_TRUE(simulator_.RunUntil(has_space));
   simulator_.RunFor(1s);  // The shards receive that map.
   is_healed_ = true;
   for (const auto& workload : workloads_) {
@@ -200,6 +214,10 @@ void ClusterSimulation::ExpectLiveness() {
 void ClusterSimulation::ExpectSpaceReclamation() {
   for (const auto& [path, attributes] : fixture_.TakeSnapshot()) {
     if (S_ISREG(attributes.mode())) fixture_.ExpectSuccess({UnlinkPath(path)});
+  }
+  if (snapshots_ != nullptr) {
+    EXPECT_OK(simulator_.Run(snapshots_->VerifyState(*fixture_.clients().front())));
+    EXPECT_OK(simulator_.Run(snapshots_->DeleteAllSnapshots()));
   }
   SCOPED_TRACE("waiting for used_bytes=0 in the data pool");
   simulator_.Run([&]() -> Task<> {

@@ -4,7 +4,7 @@
 
 #include "simulation/fault_injector.h"
 #include "simulation/replica_auditor.h"
-#include "simulation/workload.h"
+#include "simulation/snapshot_workload.h"
 
 namespace epochfs {
 
@@ -30,6 +30,8 @@ class ClusterSimulation {
   void EnableCoding();
   // Makes about half of the steps clone files.
   void EnableClones() { AddCloneWorkloads({simulator_, feed_}, workloads_); }
+  // Adds the SnapshotWorkload, and a fault at one of its steps to each round.
+  void EnableSnapshots();
 
  private:
   void CheckAuditEvent(const SimulatedProcess& process, const AuditEvent& event);
@@ -54,6 +56,7 @@ class ClusterSimulation {
   FeedVerifier feed_{fixture_};
   FaultInjector faults_{cluster_, fixture_.clients(), feed_.process()};
   Workloads workloads_;
+  SnapshotWorkload* snapshots_ = nullptr;  // One of workloads_.
   bool should_add_shards_ = false;
   bool should_change_membership_ = false;
   bool should_code_ = false;

@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "support/simulated_cluster.h"
+#include "support/snapshot_admin.h"
 
 namespace epochfs {
 
@@ -29,6 +30,8 @@ class FaultInjector {
   Task<> AddShardsDuringFault();
   // Stops a server at one step of the coding of a segment.
   Task<> InterruptCoding();
+  // Stops a server at one step of the creation or deletion of a snapshot.
+  Task<> StopServerDuringSnapshot() { return StopServerAtTracePoint(kSnapshotSteps); }
 
   // Directed faults. Each causes a race that random faults rarely cause.
   // Makes the clients resend mutations that still wait for the journal.

@@ -46,6 +46,8 @@ void PrintReport(const FsckReport& report, uint64_t rollback_count, bool is_json
     PrintJson({{"inode_count", report.inode_count},
                {"entry_count", report.entry_count},
                {"extent_count", report.extent_count},
+               {"undo_row_count", report.undo_row_count},
+               {"retained_segment_count", report.retained_segment_count},
                {"verified_replica_bytes", report.verified_replica_bytes},
                {"changed_inode_count", report.changed_inode_count},
                {"pending_replica_count", report.pending_replica_count},

@@ -6,6 +6,7 @@
 #include "base/size.h"
 #include "cli/admin/admin_connection.h"
 #include "cli/admin/cluster_health.h"
+#include "cli/admin/snapshot_totals.h"
 #include "cli/commands.h"
 #include "cli/output.h"
 #include "map/health_problem.h"
@@ -245,13 +246,18 @@ Task<Status> RunStatus(AdminConnection& connection, const StatusArguments& argum
   version_query.Spawn(FetchMapServerVersions(connection, map_servers));
   CO_ASSIGN_OR_RETURN(const pb::ClusterStatus status, co_await connection.Call(kGetClusterStatus));
   CO_ASSIGN_OR_RETURN(const ClusterMap map, ClusterMap::ParseSnapshot(status.map_snapshot()));
+  const std::optional<pb::SnapshotTotals> snapshots =
+      co_await FetchSnapshotTotals(connection.rpc(), map);
   co_await version_query.Join();
   const Json versions = GroupServersByVersion(map, map_servers);
   if (arguments.is_json) {
-    PrintJson(BuildJson(status, map, versions));
+    Json json = BuildJson(status, map, versions);
+    json["snapshots"] = DescribeSnapshotTotals(snapshots);
+    PrintJson(json);
     co_return {};
   }
   PrintSummary(status, map);
+  PrintSnapshotTotals(snapshots);
   PrintVersions(versions);
   fmt::print("\n");
   PrintPools(status, map);

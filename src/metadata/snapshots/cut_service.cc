@@ -11,6 +11,8 @@ namespace {
 constexpr Duration kSessionPollInterval = 100ms;
 // Lets the next round arrive after the slowest shard has used all of kSynchronizationTimeout.
 constexpr Duration kRoundMargin = 5s;
+// Lets the authority receive the cause of a failure before its own timeout.
+constexpr Duration kReplyMargin = 1s;
 
 bool HasExclusiveStream(Session& session) {
   return std::ranges::any_of(session.grants.ListWriteGrants(), [](const HeldGrant* grant) {
@@ -38,11 +40,24 @@ Task<Result<pb::EmptySnapshotResponse>> CutService::SynchronizeWriters(
   CO_RETURN_IF_ERROR(co_await RequireSnapshotSupport(shard_));
   CO_RETURN_IF_ERROR(cuts_.BeginRounds(snapshot_id, kSynchronizationTimeout + kRoundMargin));
   // Each later StreamGrant names the snapshot.
+  absl::btree_set<InstanceId> awaited_ids;
+  const auto synchronize = [&](SessionPointer session) -> Task<> {
+    awaited_ids.insert(session->instance_id());
+    co_await SynchronizeSession(session, snapshot_id);
+    awaited_ids.erase(session->instance_id());
+  };
   TaskScope synchronizations;
   for (const auto& [instance_id, session] : sessions_.sessions())
-    synchronizations.Spawn(SynchronizeSession(session, snapshot_id));
-  co_await RunUntil(synchronizations.Join(), cuts_.WaitUntilFinished(snapshot_id));
+    synchronizations.Spawn(synchronize(session));
+  co_await RunUntil(synchronizations.Join(),
+                    shard_.runtime.Sleep(kSynchronizationTimeout - kReplyMargin));
   CO_RETURN_IF_ERROR(CheckRound(snapshot_id, snapshot_id));
+  if (!awaited_ids.empty()) {
+    co_return MakeError(
+        ErrorCode::kBusy,
+        "the writes of client {0} are not committed; if it hangs, run `epochfs client evict {0}`",
+        *awaited_ids.begin());
+  }
   synchronized_snapshot_id_ = snapshot_id;
   shard_.runtime.ReachTracePoint("snapshot.synchronized");
   co_return pb::EmptySnapshotResponse();

@@ -19,6 +19,8 @@ class ExclusionChecker {
   static void RegisterMethods(const ShardRoutes<ExclusionChecker>& routes);
   // Runs until it is cancelled.
   Task<> Run();
+  // Returns whether the snapshot does not show the file.
+  Task<Result<bool>> IsFileHidden(uint64_t snapshot_id, InodeId inode_id);
 
  private:
   Task<Result<pb::CheckExclusionResponse>> CheckExclusion(CallContext& call,
@@ -26,7 +28,6 @@ class ExclusionChecker {
 
   Task<Status> CheckSnapshot(uint64_t snapshot_id);
   Task<Status> CheckSegment(uint64_t snapshot_id, const RetainedSegment& segment);
-  Task<Result<bool>> IsFileHidden(uint64_t snapshot_id, InodeId inode_id);
   Task<Result<bool>> IsDirectoryExcluded(uint64_t snapshot_id, InodeId directory_id);
 
   const ShardContext& shard_;

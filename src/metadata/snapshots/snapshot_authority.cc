@@ -4,6 +4,7 @@
 
 #include "metadata/peers/cut_methods.h"
 #include "metadata/snapshots/snapshot_schedule.h"
+#include "protocol/inspection_methods.h"
 #include "protocol/limits.h"
 #include "protocol/snapshot_methods.h"
 
@@ -23,6 +24,7 @@ void SnapshotAuthority::RegisterMethods(const ShardRoutes<SnapshotAuthority>& ro
   routes.Add(kDeleteSnapshot, &SnapshotAuthority::DeleteSnapshot);
   routes.Add(kSetSnapshotSchedule, &SnapshotAuthority::SetSchedule);
   routes.Add(kListSnapshots, &SnapshotAuthority::ListSnapshots);
+  routes.Add(kGetSnapshotTotals, &SnapshotAuthority::GetTotals);
   routes.Add(kFindSnapshots, &SnapshotAuthority::FindSnapshots);
   routes.Add(kGetSnapshotState, &SnapshotAuthority::GetSnapshotState);
 }
@@ -101,6 +103,20 @@ Task<Result<pb::ListSnapshotsResponse>> SnapshotAuthority::ListSnapshots(
     return Status{};
   }));
   co_return response;
+}
+
+Task<Result<pb::SnapshotTotals>> SnapshotAuthority::GetTotals(
+    CallContext& /*call*/, const pb::GetSnapshotTotalsRequest& /*request*/) {
+  CO_RETURN_IF_ERROR(CheckIsAuthority());
+  pb::SnapshotTotals totals;
+  for (const auto& [snapshot_id, stored] : registry_.snapshots()) {
+    if (!IsListed(stored.snapshot())) continue;
+    if (totals.snapshot_count() == 0) totals.set_oldest_name(stored.snapshot().name());
+    totals.set_newest_name(stored.snapshot().name());
+    totals.set_snapshot_count(totals.snapshot_count() + 1);
+  }
+  totals.set_retained_bytes(auditor_.total_retained_bytes());
+  co_return totals;
 }
 
 Task<Result<pb::FindSnapshotsResponse>> SnapshotAuthority::FindSnapshots(

@@ -2,6 +2,7 @@
 
 #include "metadata/sessions/request_executor.h"
 #include "metadata/snapshots/snapshot_scheduler.h"
+#include "proto/snapshot_check.pb.h"
 #include "shard/shard_router.h"
 
 namespace epochfs {
@@ -25,6 +26,8 @@ class SnapshotAuthority {
       CallContext& call, const pb::SetSnapshotScheduleRequest& request);
   Task<Result<pb::ListSnapshotsResponse>> ListSnapshots(CallContext& call,
                                                         const pb::ListSnapshotsRequest& request);
+  Task<Result<pb::SnapshotTotals>> GetTotals(CallContext& call,
+                                             const pb::GetSnapshotTotalsRequest& request);
   Task<Result<pb::FindSnapshotsResponse>> FindSnapshots(CallContext& call,
                                                         const pb::EmptyRequest& request);
   Task<Result<pb::GetSnapshotStateResponse>> GetSnapshotState(CallContext& call,

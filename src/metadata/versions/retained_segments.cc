@@ -32,6 +32,10 @@ const pb::SnapshotCut* FindRetainingCut(const PreservingTransaction* preserving,
 
 }  // namespace
 
+RetainedSegment RetainedSegment::Decode(std::string_view key, std::string_view value) {
+  return {SegmentId{DecodeKey(key, 1)}, InodeId{DecodeKey(value)}, DecodeKey(key) != 0};
+}
+
 std::string RetainedSegment::EncodeRowKey() const {
   return EncodeListKey(ToInteger(segment_id), is_checked);
 }
@@ -73,12 +77,11 @@ Result<std::vector<RetainedSegment>> ListRetainedSegments(Transaction& transacti
                                                           std::string_view begin_key,
                                                           size_t max_count) {
   std::vector<RetainedSegment> rows;
-  RETURN_IF_ERROR(transaction.Scan(
-      GetListPartition(snapshot_id), begin_key, [&](std::string_view key, std::string_view value) {
-        rows.push_back(
-            {SegmentId{DecodeKey(key, 1)}, InodeId{DecodeKey(value)}, DecodeKey(key) != 0});
-        return rows.size() < max_count;
-      }));
+  RETURN_IF_ERROR(transaction.Scan(GetListPartition(snapshot_id), begin_key,
+                                   [&](std::string_view key, std::string_view value) {
+                                     rows.push_back(RetainedSegment::Decode(key, value));
+                                     return rows.size() < max_count;
+                                   }));
   return rows;
 }
 

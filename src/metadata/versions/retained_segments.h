@@ -9,6 +9,7 @@ namespace epochfs {
 
 // A row of Table::kRetainedSegment, whose owner is a snapshot.
 struct RetainedSegment {
+  static RetainedSegment Decode(std::string_view key, std::string_view value);
   // The unchecked rows sort first.
   std::string EncodeRowKey() const;
 

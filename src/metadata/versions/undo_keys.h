@@ -65,9 +65,11 @@ struct ListedKey {
             .is_absence_marker = value.back() != 0};
   }
 
+  Partition GetUndoPartition() const {
+    return {GetUndoTable(partition.table).value_or(Table::kUndoInode), partition.owner};
+  }
   void DeleteUndoRow(Transaction& transaction) const {
-    transaction.Delete({GetUndoTable(partition.table).value_or(Table::kUndoInode), partition.owner},
-                       EncodeUndoKey(key, row_snapshot_id));
+    transaction.Delete(GetUndoPartition(), EncodeUndoKey(key, row_snapshot_id));
   }
 
   Partition partition;  // Of the live row.
