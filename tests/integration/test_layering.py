@@ -33,6 +33,22 @@ def test_modules_include_only_their_dependencies() -> None:
     assert violations == []
 
 
+def test_metadata_directories_include_only_earlier_ones() -> None:
+    """The table in docs/architecture.md has their order."""
+    text = (REPOSITORY_DIRECTORY / "docs/architecture.md").read_text()
+    table = text.partition("| Directory in `src/metadata/` |")[2].partition("\n\n")[0]
+    layers = re.findall(r"^\| `(\w+)` \|", table, re.MULTILINE)
+    directories = [path for path in (SOURCE_DIRECTORY / "metadata").iterdir() if path.is_dir()]
+    assert sorted(layers) == sorted(directory.name for directory in directories)
+    violations = []
+    for directory in directories:
+        allowed_layers = layers[: layers.index(directory.name) + 1]
+        for path in directory.iterdir():
+            names = re.findall(r'^#include "metadata/(\w+)', path.read_text(), re.MULTILINE)
+            violations += [f"{path}: {name}" for name in names if name not in allowed_layers]
+    assert violations == []
+
+
 def test_no_two_headers_define_the_same_type() -> None:
     """The linker would silently merge the members of both definitions."""
     paths_by_type = defaultdict(set)

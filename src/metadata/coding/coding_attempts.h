@@ -1,6 +1,6 @@
 #pragma once
 
-#include "metadata/coding/coding_queue.h"
+#include "metadata/files/coding_queue.h"
 #include "metadata/files/deletion_queue.h"
 
 namespace epochfs {

@@ -1,6 +1,6 @@
 #include "metadata/coding/coding_scan.h"
 
-#include "metadata/coding/coding_queue.h"
+#include "metadata/files/coding_queue.h"
 #include "metadata/files/segment_lookup.h"
 #include "runtime/for_each.h"
 #include "shard/keys.h"

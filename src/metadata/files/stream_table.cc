@@ -4,7 +4,7 @@
 
 #include "map/accepted_loss.h"
 #include "map/segment_grant.h"
-#include "metadata/coding/coding_queue.h"
+#include "metadata/files/coding_queue.h"
 #include "metadata/files/extent_purger.h"
 #include "metadata/files/unclosed_files.h"
 #include "metadata/files/unreadable_ranges.h"

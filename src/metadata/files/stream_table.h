@@ -1,9 +1,9 @@
 #pragma once
 
+#include "metadata/allowances/admitted_writes.h"
+#include "metadata/allowances/allowance_table.h"
 #include "metadata/capabilities/capability_table.h"
 #include "metadata/files/content_editor.h"
-#include "metadata/quotas/admitted_writes.h"
-#include "metadata/quotas/allowance_table.h"
 
 namespace epochfs {
 

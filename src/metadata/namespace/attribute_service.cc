@@ -6,7 +6,7 @@
 #include "metadata/files/inode_describer.h"
 #include "metadata/files/stream_table.h"
 #include "metadata/files/unclosed_files.h"
-#include "metadata/namespace/attribute_rules.h"
+#include "metadata/tables/attribute_rules.h"
 #include "metadata/tables/link_table.h"
 #include "metadata/tables/xattr_table.h"
 #include "metadata/versions/retained_segments.h"

@@ -4,9 +4,9 @@
 #include <unistd.h>
 
 #include "metadata/files/inode_describer.h"
-#include "metadata/namespace/attribute_rules.h"
-#include "metadata/namespace/name_operations.h"
+#include "metadata/tables/attribute_rules.h"
 #include "metadata/tables/directory_table.h"
+#include "metadata/transactions/name_operations.h"
 #include "protocol/directory_partition.h"
 #include "protocol/limits.h"
 #include "protocol/permissions.h"

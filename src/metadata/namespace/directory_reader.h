@@ -1,8 +1,8 @@
 #pragma once
 
-#include "metadata/namespace/listing_cache.h"
 #include "metadata/sessions/request_executor.h"
 #include "metadata/tables/inode_table.h"
+#include "metadata/tables/listing_cache.h"
 
 namespace epochfs {
 

@@ -1,14 +1,14 @@
 #pragma once
 
+#include "metadata/allowances/allowance_table.h"
 #include "metadata/namespace/attribute_service.h"
 #include "metadata/namespace/directory_placement.h"
 #include "metadata/namespace/directory_reader.h"
 #include "metadata/namespace/inspection_service.h"
+#include "metadata/namespace/link_repair_service.h"
 #include "metadata/namespace/split_policy.h"
 #include "metadata/paths/link_backfill.h"
-#include "metadata/paths/link_repair_service.h"
 #include "metadata/paths/link_service.h"
-#include "metadata/quotas/allowance_table.h"
 #include "metadata/transactions/decision_log.h"
 #include "metadata/transactions/participant.h"
 #include "shard/shard_router.h"

@@ -4,11 +4,11 @@
 #include <unistd.h>
 
 #include "metadata/files/inode_describer.h"
-#include "metadata/namespace/attribute_rules.h"
-#include "metadata/namespace/name_operations.h"
 #include "metadata/peers/cut_methods.h"
+#include "metadata/tables/attribute_rules.h"
 #include "metadata/tables/directory_table.h"
 #include "metadata/tables/xattr_table.h"
+#include "metadata/transactions/name_operations.h"
 #include "metadata/versions/snapshot_view.h"
 #include "protocol/permissions.h"
 #include "protocol/snapshot_methods.h"

@@ -4,7 +4,7 @@
 #include <sys/xattr.h>
 #include <unistd.h>
 
-#include "metadata/namespace/attribute_rules.h"
+#include "metadata/tables/attribute_rules.h"
 #include "protocol/acl.h"
 #include "protocol/limits.h"
 #include "protocol/permissions.h"

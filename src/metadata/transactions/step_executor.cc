@@ -5,10 +5,10 @@
 #include <algorithm>
 
 #include "metadata/files/file_operations.h"
-#include "metadata/namespace/attribute_rules.h"
-#include "metadata/namespace/name_operations.h"
+#include "metadata/tables/attribute_rules.h"
 #include "metadata/tables/directory_table.h"
 #include "metadata/tables/link_table.h"
+#include "metadata/transactions/name_operations.h"
 #include "protocol/directory_partition.h"
 
 namespace epochfs {

@@ -3,8 +3,8 @@
 #include <absl/container/inlined_vector.h>
 
 #include "metadata/capabilities/revocation_set.h"
-#include "metadata/namespace/listing_cache.h"
 #include "metadata/tables/inode_table.h"
+#include "metadata/tables/listing_cache.h"
 #include "proto/cross_shard.pb.h"
 
 namespace epochfs {

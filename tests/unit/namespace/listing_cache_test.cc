@@ -1,5 +1,5 @@
 // The block encoding, and the cache against a map.
-#include "metadata/namespace/listing_cache.h"
+#include "metadata/tables/listing_cache.h"
 
 #include <gmock/gmock.h>
 #include <sys/stat.h>

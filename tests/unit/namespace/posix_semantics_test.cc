@@ -2,7 +2,7 @@
 #include <gmock/gmock.h>
 #include <sys/xattr.h>
 
-#include "metadata/namespace/name_operations.h"
+#include "metadata/transactions/name_operations.h"
 #include "protocol/limits.h"
 #include "support/namespace_fixture.h"
 

@@ -1,4 +1,4 @@
-#include "metadata/coding/coding_queue.h"
+#include "metadata/files/coding_queue.h"
 
 #include "shard/keys.h"
 

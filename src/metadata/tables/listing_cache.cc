@@ -1,4 +1,4 @@
-#include "metadata/namespace/listing_cache.h"
+#include "metadata/tables/listing_cache.h"
 
 #include <absl/cleanup/cleanup.h>
 

@@ -1,4 +1,4 @@
-#include "metadata/quotas/allowance_table.h"
+#include "metadata/allowances/allowance_table.h"
 
 #include "base/metrics.h"
 #include "metadata/peers/cross_shard_methods.h"

@@ -1,4 +1,4 @@
-#include "metadata/sessions/session_service.h"
+#include "metadata/lifecycle/session_service.h"
 
 #include "metadata/peers/cross_shard_methods.h"
 #include "metadata/sessions/client_clock.h"

@@ -1,11 +1,11 @@
-#include "metadata/namespace/name_operations.h"
+#include "metadata/transactions/name_operations.h"
 
 #include <absl/container/flat_hash_set.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
-#include "metadata/namespace/attribute_rules.h"
-#include "metadata/quotas/allowance_table.h"
+#include "metadata/allowances/allowance_table.h"
+#include "metadata/tables/attribute_rules.h"
 #include "protocol/directory_partition.h"
 #include "protocol/limits.h"
 #include "protocol/permissions.h"

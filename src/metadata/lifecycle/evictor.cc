@@ -1,4 +1,4 @@
-#include "metadata/sessions/evictor.h"
+#include "metadata/lifecycle/evictor.h"
 
 #include "base/metrics.h"
 #include "map/health_problem.h"

@@ -1,4 +1,4 @@
-#include "metadata/quotas/admitted_writes.h"
+#include "metadata/allowances/admitted_writes.h"
 
 namespace epochfs {
 namespace {

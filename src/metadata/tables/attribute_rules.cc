@@ -1,4 +1,4 @@
-#include "metadata/namespace/attribute_rules.h"
+#include "metadata/tables/attribute_rules.h"
 
 #include <sys/stat.h>
 #include <unistd.h>

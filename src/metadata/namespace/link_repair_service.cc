@@ -1,4 +1,4 @@
-#include "metadata/paths/link_repair_service.h"
+#include "metadata/namespace/link_repair_service.h"
 
 #include <absl/container/flat_hash_set.h>
 #include <sys/stat.h>
