@@ -110,7 +110,8 @@ Task<Status> RunServer(Runtime& runtime, const ClusterConfig& config, const Node
   StorageNode server(runtime, options,
                      {.quota_bytes = quota_bytes,
                       .memory_budget_bytes = memory_budget_bytes,
-                      .device_class = node.device_class});
+                      .device_class = node.device_class,
+                      .read_relay = {.is_enabled = config.relay_hot_reads}});
   co_return co_await server.Run();
 }
 

@@ -98,6 +98,7 @@ Result<ClusterConfig> LoadClusterConfig(const std::string& path) {
     config.repair_delay_seconds = root.GetInteger("repair_delay_seconds", 1, INT32_MAX, 0);
     config.directory_split_entries = root.GetInteger("directory_split_entries", 2, INT32_MAX, 0);
     config.require_encryption = root.GetBoolean("require_encryption", config.require_encryption);
+    config.relay_hot_reads = root.GetBoolean("relay_hot_reads", config.relay_hot_reads);
     ReadNodes(root, config);
   }));
   return config;
@@ -115,6 +116,7 @@ std::string FormatClusterConfig(const ClusterConfig& config) {
     text += fmt::format("directory_split_entries = {}\n", config.directory_split_entries);
   }
   if (config.require_encryption) text += "require_encryption = true\n";
+  if (config.relay_hot_reads) text += "relay_hot_reads = true\n";
   for (const NodeConfig& node : config.nodes) text += FormatNodeConfig(node);
   return text;
 }

@@ -65,6 +65,11 @@ struct ClusterConfig {
   // measured. Turn it on if others can read the network, once no process of release 0.2.0 remains.
   // See journal/encryption-in-transit.md.
   bool require_encryption = false;
+  // Spreads the reads of a file that many clients read at once over other storage nodes, so that
+  // its three replicas do not limit them. Off by default, because it has had no independent test.
+  // Turn it on if hundreds of hosts start a program or read a reference file at the same time. See
+  // journal/hot-read-relays.md.
+  bool relay_hot_reads = false;
   std::vector<NodeConfig> nodes;
 
   bool operator==(const ClusterConfig&) const = default;

@@ -452,8 +452,10 @@ class NodeInstance {
 
   AppendHandler append_handler_{runtime_,    server_options_.keyring, node_epoch_, store_,
                                 heartbeats_, repair_throttle_};
-  StorageService service_{runtime_,       node_epoch_,      store_,         append_handler_,
-                          group_tracker_, cluster_id_file_, disk_identity_, buffer_bytes_};
+  ReadRelay read_relay_{rpc_, follower_, options_.read_relay.is_enabled ? buffer_bytes_ / 2 : 0};
+  StorageService service_{
+      runtime_,         node_epoch_,    store_,      append_handler_,     group_tracker_,
+      cluster_id_file_, disk_identity_, read_relay_, options_.read_relay, buffer_bytes_};
   RpcServer server_{runtime_, server_options_.keyring, server_options_.name};
   KeyEnforcer key_enforcer_{follower_, server_};
 };

@@ -6,6 +6,7 @@
 #include "base/units.h"
 #include "rpc/server_options.h"
 #include "runtime/runtime.h"
+#include "storage/relay/read_relay_options.h"
 
 namespace epochfs {
 
@@ -20,6 +21,7 @@ struct StorageNodeOptions {
   // The pauses between two passes over all segments.
   Duration scrub_interval = 24h;
   Duration collection_interval = 30s;
+  ReadRelayOptions read_relay;
 };
 
 // The storage server process.

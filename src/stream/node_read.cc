@@ -12,9 +12,26 @@ namespace {
 constexpr Duration kMinHedgeDelay = 20ms;
 constexpr Duration kHedgeDelayPerByte = 10ns;
 constexpr Duration kReadTimeout = 10s;
+// It restarts while the relay answers pings.
+constexpr Duration kRelayTimeout = 300ms;
 
 const Counter kHedgedReadCount("epochfs_stream_hedged_reads_total",
                                "Reads repeated at another replica because the first was slow.");
+
+Task<Result<Bytes>> FollowRedirection(StorageClient& storage, NodeId member_id, NodeId relay_id,
+                                      pb::ReadSegmentRequest request) {
+  request.set_relay_attempt(0);
+  if (storage.GetNodeHealth(relay_id) == NodeHealth::kHealthy) {
+    request.set_is_relayed(true);
+    if (Result<Bytes> data = co_await ReadFromNode(storage, relay_id, request)) {
+      storage.runtime().ReachTracePoint("stream.read_relayed");
+      co_return data;
+    }
+    request.set_is_relayed(false);
+  }
+  storage.runtime().ReachTracePoint("stream.relay_bypassed");
+  co_return co_await ReadFromNode(storage, member_id, std::move(request));
+}
 
 }  // namespace
 
@@ -30,12 +47,20 @@ Task<Result<Bytes>> ReadFromNode(StorageClient& storage, NodeId node_id,
     request.set_start_id(node->starts().rbegin()->start_id());
   }
   Bytes payload;
-  auto response = co_await storage.CallNode(
-      kReadSegment, node_id, request,
-      {.timeout = kReadTimeout, .lane = Lane::kData, .response_payload = &payload});
+  auto response =
+      co_await storage.CallNode(kReadSegment, node_id, request,
+                                {.timeout = request.is_relayed() ? kRelayTimeout : kReadTimeout,
+                                 .lane = Lane::kData,
+                                 .response_payload = &payload,
+                                 .should_wait_while_responsive = request.is_relayed()});
   if (!response) {
     if (IsTransientError(response.error().code)) storage.MarkSuspect(node_id);
     co_return std::unexpected(std::move(response).error());
+  }
+  if (const NodeId relay_id{response->relay_node_id()};
+      relay_id != NodeId{} && request.relay_attempt() != 0) {
+    activity.response_time = storage.runtime().GetTime();
+    co_return co_await FollowRedirection(storage, node_id, relay_id, std::move(request));
   }
   if (payload.size() != request.length()) {
     co_return MakeError(ErrorCode::kCorrupt, "node_id={} returned {} bytes; expected {}", node_id,

@@ -7,7 +7,7 @@
 namespace epochfs {
 
 // Sends `request` once, and records the node's latency or failure. Sets its history_id and
-// start_id.
+// start_id. Follows a redirection to a relay, and asks `node_id` again if the relay fails.
 Task<Result<Bytes>> ReadFromNode(StorageClient& storage, NodeId node_id,
                                  pb::ReadSegmentRequest request);
 

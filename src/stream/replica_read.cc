@@ -69,7 +69,9 @@ class HedgedRead {
   }
 
   Task<> ReadReplica(NodeId node_id) {
-    Result<Bytes> data = co_await ReadFromNode(storage_, node_id, request_);
+    pb::ReadSegmentRequest request = request_;
+    request.set_relay_attempt(++call_count_);
+    Result<Bytes> data = co_await ReadFromNode(storage_, node_id, std::move(request));
     if (data) {
       data_ = *std::move(data);
     } else if (data.error().code == ErrorCode::kCorrupt) {
@@ -84,6 +86,7 @@ class HedgedRead {
   const pb::ReadSegmentRequest& request_;
   size_t max_not_found_count_;
   std::optional<Bytes> data_;
+  uint32_t call_count_ = 0;
   size_t not_found_count_ = 0;
   size_t corrupt_count_ = 0;
   Condition call_ended_;

@@ -48,6 +48,8 @@ inline constexpr Method<pb::GetQueueProgressRequest, pb::GetQueueProgressRespons
 // Returns exactly the requested committed range, with verified checksums, or fails with kCorrupt.
 // Any node that has the bytes answers, at any epoch, trusted or not. Without them, a trusted member
 // fails with kNotFound and any other node with kUntrusted.
+// If the request allows it, the response may name a relay instead. A relay that cannot get the
+// bytes fails with kUntrusted.
 // A client may read only the data pool, and a consumer only the feed pool.
 inline constexpr Method<pb::ReadSegmentRequest, pb::ReadSegmentResponse> kReadSegment{
     {201, "ReadSegment", kAnyRole}};

@@ -17,6 +17,7 @@ from harness.program import Argument
 from scale import faults
 from scale.host import Host
 from scale.sampling import count_events, sum_metrics
+from scale.shared_files import run_shared_files
 from scale.time_table.hardware import measure_hardware
 from scale.time_table.measurement import measure_time
 
@@ -408,6 +409,7 @@ SCENARIOS = {
     "held-grants": run_held_grants,
     "epoch-flood": run_epoch_flood,
     "full-mark": run_full_mark,
+    "shared-files": run_shared_files,
     "mount-storm": run_mount_storm,
     "eviction-storm": run_eviction_storm,
     "failover-storm": run_failover_storm,

@@ -102,6 +102,16 @@ Task<Result<pb::ReadSegmentResponse>> StorageService::ReadSegment(
       (request.start_id() != 0 && request.start_id() != disk_identity_.start().start_id())) {
     CO_RETURN_IF_ERROR(CheckDiskIsAdopted());
   }
+  if (request.is_relayed()) co_return co_await RelayRead(context, request);
+  if (const std::optional<NodeId> relay_id =
+          context.role == Role::kClient
+              ? read_redirector_.ChooseRelay(node_epoch_.map(), context.instance_id, request,
+                                             runtime_.GetTime())
+              : std::nullopt) {
+    pb::ReadSegmentResponse response;
+    response.set_relay_node_id(ToInteger(*relay_id));
+    co_return response;
+  }
   // Trust is checked first: the bytes may arrive by catch-up just after they were found missing.
   const bool is_trusted = group_tracker_.IsReplicaComplete(key.group_id);
   CO_ASSIGN_OR_RETURN(const SegmentPtr segment, co_await store_.LoadSegment(key));
@@ -117,6 +127,16 @@ Task<Result<pb::ReadSegmentResponse>> StorageService::ReadSegment(
   if (!payload) co_return std::unexpected(std::move(payload).error());
   SetResponsePayload(context, *std::move(payload));
   kReadBytes.Increment(static_cast<double>(request.length()));
+  co_return pb::ReadSegmentResponse();
+}
+
+Task<Result<pb::ReadSegmentResponse>> StorageService::RelayRead(
+    CallContext& context, const pb::ReadSegmentRequest& request) {
+  CO_RETURN_IF_ERROR(CheckDiskIsAdopted());
+  // Without a permit, so that two nodes that fetch from each other cannot use up their buffers.
+  CO_ASSIGN_OR_RETURN(Bytes data, co_await read_relay_.ReadRange(request));
+  context.response_permit = co_await read_buffer_.Acquire(request.length());
+  context.response_payload = {std::move(data)};
   co_return pb::ReadSegmentResponse();
 }
 

@@ -2,6 +2,7 @@
 
 #include "map/cluster_id_file.h"
 #include "storage/disk_identity.h"
+#include "storage/relay/read_relay.h"
 #include "storage/repair/group_tracker.h"
 #include "storage/service/append_handler.h"
 
@@ -14,6 +15,7 @@ class StorageService {
   StorageService(Runtime& runtime, NodeEpoch& node_epoch, LocalStore& store,
                  AppendHandler& append_handler, GroupTracker& group_tracker,
                  const ClusterIdFile& cluster_id_file, const DiskIdentity& disk_identity,
+                 ReadRelay& read_relay, const ReadRelayOptions& relay_options,
                  uint64_t read_buffer_bytes)
       : runtime_(runtime),
         node_epoch_(node_epoch),
@@ -22,6 +24,8 @@ class StorageService {
         group_tracker_(group_tracker),
         cluster_id_file_(cluster_id_file),
         disk_identity_(disk_identity),
+        read_relay_(read_relay),
+        read_redirector_(relay_options),
         read_buffer_(read_buffer_bytes) {}
 
   // `server` must be destroyed before the service.
@@ -39,6 +43,8 @@ class StorageService {
 
   Task<Result<pb::ReadSegmentResponse>> ReadSegment(CallContext& context,
                                                     const pb::ReadSegmentRequest& request);
+  Task<Result<pb::ReadSegmentResponse>> RelayRead(CallContext& context,
+                                                  const pb::ReadSegmentRequest& request);
   Task<Result<pb::QuerySegmentResponse>> QuerySegment(CallContext& context,
                                                       const pb::QuerySegmentRequest& request);
   Task<Result<pb::DeleteSegmentsResponse>> DeleteSegments(CallContext& context,
@@ -59,6 +65,8 @@ class StorageService {
   GroupTracker& group_tracker_;
   const ClusterIdFile& cluster_id_file_;
   const DiskIdentity& disk_identity_;
+  ReadRelay& read_relay_;
+  ReadRedirector read_redirector_;
   bool is_disk_adopted_ = false;
   Semaphore read_buffer_;
   BusyPollPolicy read_poll_policy_{runtime_, BusyPollPolicy::ProcessRole::kStorageNode};
