@@ -7,7 +7,10 @@ namespace {
 
 constexpr size_t kMinNodeCount = 32;
 constexpr uint32_t kMaxStreamsPerSecond = 32;
-constexpr uint64_t kBytesPerSeed = 1 * kMiB;
+constexpr uint64_t kMaxBytesPerSeed = 16 * kMiB;
+// A seed ends once its bytes are kMaxBurst ahead of this rate, as after one file of 1 MiB.
+constexpr int64_t kSlowBytesPerSecond = 512 * kKiB;
+constexpr Duration kMaxBurst = 1800ms;
 
 }  // namespace
 
@@ -20,15 +23,19 @@ uint64_t GroupAffinity::TakeSeed(size_t node_count) {
   }
   if (++window_stream_count_ > kMaxStreamsPerSecond) return 0;
   if (std::exchange(is_first_write_pending_, true)) return 0;
-  if (seed_ == 0 || written_bytes_ >= kBytesPerSeed) {
+  if (seed_ == 0 || written_bytes_ >= kMaxBytesPerSeed) {
     seed_ = 1 + runtime_.GetRandom(UINT32_MAX);
     written_bytes_ = 0;
+    burst_end_time_ = {};
   }
   return seed_;
 }
 
 void GroupAffinity::AddWrittenBytes(uint64_t size) {
   written_bytes_ += size;
+  burst_end_time_ = std::max(burst_end_time_, runtime_.GetTime()) +
+                    Duration(1s) * static_cast<int64_t>(size) / kSlowBytesPerSecond;
+  if (burst_end_time_ >= runtime_.GetDeadline(kMaxBurst)) seed_ = 0;
   is_first_write_pending_ = false;
 }
 

@@ -17,13 +17,14 @@ class GroupAffinity {
   // also 0 before the previous stream has written, because the group's share is unknown until then.
   uint64_t TakeSeed(size_t node_count);
   // Files that one client writes together are often read by all, so a group gets few of their
-  // bytes.
+  // bytes. Files that it writes seconds apart stay on the group, up to a larger limit.
   void AddWrittenBytes(uint64_t size);
 
  private:
   Runtime& runtime_;
   uint64_t seed_ = 0;
   uint64_t written_bytes_ = 0;  // Since seed_ was chosen.
+  TimePoint burst_end_time_;    // When those bytes would be written at the rate of a slow writer.
   bool is_first_write_pending_ = false;
   TimePoint window_end_time_;
   uint32_t window_stream_count_ = 0;

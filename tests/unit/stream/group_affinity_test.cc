@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include <set>
+
 #include "support/simulation/simulator.h"
 
 namespace epochfs {
@@ -19,6 +21,31 @@ TEST(GroupAffinityTest, OnlyConsecutiveSmallFilesShareAGroup) {
   EXPECT_EQ(affinity.TakeSeed(kNodeCount), seed);
   affinity.AddWrittenBytes(1 * kMiB);
   EXPECT_NE(affinity.TakeSeed(kNodeCount), seed);
+}
+
+TEST(GroupAffinityTest, SlowWriterKeepsItsGroupFor16MiB) {
+  Simulator simulator;
+  GroupAffinity affinity(simulator.driver());
+  const uint64_t seed = affinity.TakeSeed(kNodeCount);
+  uint64_t written_bytes = 0;
+  do {
+    affinity.AddWrittenBytes(512 * kKiB);
+    written_bytes += 512 * kKiB;
+    simulator.RunFor(2s);
+  } while (affinity.TakeSeed(kNodeCount) == seed);
+  EXPECT_EQ(written_bytes, 16 * kMiB);
+}
+
+TEST(GroupAffinityTest, BurstOfMediumFilesChangesTheGroupEveryMiB) {
+  Simulator simulator;
+  GroupAffinity affinity(simulator.driver());
+  std::set<uint64_t> seeds;
+  for (int index = 0; index < 16; ++index) {
+    seeds.insert(affinity.TakeSeed(kNodeCount));
+    affinity.AddWrittenBytes(256 * kKiB);
+    simulator.RunFor(10ms);
+  }
+  EXPECT_EQ(seeds.size(), 4);
 }
 
 }  // namespace
