@@ -25,3 +25,30 @@ A segment's bytes never change, so a relay needs no invalidation, and nothing is
 - **The first choice of relays was uneven.** With a hash for each relay and a search for the next eligible node, one of 12 nodes sent 28% of the bytes, against 33% without relays. Even spacing by bit reversal gave 25%,
   because the group's members passed their shares to one neighbor. The positions now refer to the eligible nodes only.
 - **A relay takes its read buffer only after the fetch.** Otherwise two nodes that relay each other's segments could fill their buffers with waiting reads.
+
+## Measurements
+
+`scripts/scale.sh shared-files --mounts 1008 --count 8` ran on 24 client hosts, 16 hosts with 64 storage nodes, and 2 metadata hosts, of 3 or 4 vCPUs. Runs without and with relays alternated. Steal time was not examined.
+
+| 1,008 mounts | Without relays | With relays |
+| --- | --- | --- |
+| Read 8 MiB at once: the median mount, in s | 6.6; 7.3; 6.7 | **2.1; 2.4; 2.1** |
+| The last mount | 9.3; 10.3; 9.5 | **4.5; 4.8; 6.0** |
+| An unrelated small file meanwhile: median, longest (ms) | 16, 63; 16, 163; 19, 149 | 16, 333; 51, 594; 21, 276 |
+| The same before the reads: median | 17; 17; 17 | 20; 40; 29 |
+
+Each client host receives 336 MiB, which takes 1.7 s at 200 MiB/s, so the median is near that limit. **The cost:** for those seconds all storage hosts are busy instead of three, and the longest unrelated write is two to five times as long.
+
+## A log that all follow, and a directory's owner
+
+These do not depend on relays. Each range covers the six runs.
+
+| With 1,008 mounts | Median (ms) | Longest |
+| --- | --- | --- |
+| An append, while each mount polls the file every second | 67 to 79 in four runs; 131; 311 | 151 to 794 |
+| An unrelated small file on the same shard meanwhile | 18 to 28 in four runs; 54; 143 | 81 to 452 |
+| `chown` of the directory | 119 to 416 | 179 to 507 |
+
+In the two slow runs, the unrelated file was already twice as slow before the load. An append costs two requests for each follower, a poll and its answer, so about 70 µs per follower.
+It cannot skip a mount that has read nothing since the last append, because that kernel uses the file's size without asking (`kernel-file-cache.md`). The shard serves connections in turn, so others wait little. Nothing was changed.
+Sending the answer with the next poll would halve the requests, but delay that poll by the kernel's update.
