@@ -9,6 +9,7 @@ share what 4,000 do not. So, with 4,000 mounts, 32 metadata servers and 600 stor
 2. Are the machines computing, sending, on disk or waiting, and which calls take the tasks' time?
 3. Which hosts finish last, and why?
 4. What happens beyond that rate?
+5. After the changes that followed: what is the rate, and how long do calls stall when a storage host, a metadata host and then a failure domain are lost under load?
 
 An eighth of the size has twice predicted too little (`lab-size-mounts.md`, `uneven-machines.md`).
 

@@ -6,9 +6,11 @@ namespace epochfs {
 
 struct DirectorySplitOptions {
   double min_requests_per_second = 2000;  // Of a partition that is split because of its load.
-  uint64_t max_entry_count = 524288;      // A partition of this size is split at any load.
-  uint64_t batch_entry_count = 8192;      // Read per batch, of which about half are moved.
-  Duration window = 500ms;                // Over which the load is measured.
+  // The same, for one that many clients change. They can multiply its load within a second.
+  double min_shared_requests_per_second = 200;
+  uint64_t max_entry_count = 524288;  // A partition of this size is split at any load.
+  uint64_t batch_entry_count = 8192;  // Read per batch, of which about half are moved.
+  Duration window = 500ms;            // Over which the load is measured.
 };
 
 struct MetadataServerOptions {

@@ -12,6 +12,7 @@ namespace {
 constexpr uint32_t kMaxSpreadDepth = 2;
 constexpr Duration kLoadTimeConstant = 500ms;
 constexpr double kMinBusyRequestsPerSecond = 500;
+constexpr double kMinBusyRequestsPerSecondOfManyClients = 200;
 constexpr double kMaxLoadToMeanRatio = 1.15;
 constexpr Duration kSampleInterval = 500ms;
 constexpr uint32_t kMaxSampleSize = 32;
@@ -36,7 +37,8 @@ ShardId DirectoryPlacement::ChooseShard(uint32_t depth) {
     return static_cast<ShardId>(spread_count_++ % context_.map().shard_count());
   }
   const double mean_load = GetMeanLoad();
-  if (std::max(requests_per_second_, mean_load) < kMinBusyRequestsPerSecond)
+  if (std::max(requests_per_second_, mean_load) <
+      (has_many_clients_ ? kMinBusyRequestsPerSecondOfManyClients : kMinBusyRequestsPerSecond))
     return context_.shard_id;
   if (sampling_.empty()) {
     sampling_.Spawn([this]() -> Task<> {
@@ -132,7 +134,12 @@ Task<> DirectoryPlacement::SamplePeerLoads() {
   co_await calls.Join();
   // An overloaded host loses its calls, and then needs the previous sample to shed load.
   if (2 * loads.size() >= peer_loads_.size()) peer_loads_ = std::move(loads);
+  sample_expiry_time_ = context_.runtime.GetDeadline(2 * kSampleInterval);
   ClassifyLatencies();
+}
+
+bool DirectoryPlacement::HasRecentSample() const {
+  return context_.runtime.GetTime() < sample_expiry_time_;
 }
 
 }  // namespace epochfs

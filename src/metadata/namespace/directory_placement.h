@@ -23,7 +23,11 @@ class DirectoryPlacement {
   // Returns another shard, for half of a partition that results from `split_depth` splits.
   ShardId ChoosePartitionShard(int split_depth);
 
+  // With many clients, directories are placed elsewhere from a lower load on.
+  void set_has_many_clients(bool has_many_clients) { has_many_clients_ = has_many_clients; }
+
   Task<> SamplePeerLoads();
+  bool HasRecentSample() const;
   // The load of this shard and the peers of the last sample, divided among those that are not slow.
   double GetMeanLoad() const;
   double requests_per_second() const { return requests_per_second_; }
@@ -51,6 +55,8 @@ class DirectoryPlacement {
   double requests_per_second_ = 0;  // An exponential moving average as of load_time_.
   TimePoint load_time_;
   std::vector<PeerLoad> peer_loads_;
+  TimePoint sample_expiry_time_;
+  bool has_many_clients_ = false;
   Duration max_normal_latency_ = Duration::max();  // A shard with slower commits is slow.
   bool is_slow_ = false;
   TaskScope sampling_;

@@ -253,7 +253,7 @@ Status NamespaceService::CreateRootIfAbsent(Transaction& transaction) {
 
 Coordinator NamespaceService::BeginOperation(const CallContext& call, uint64_t parent,
                                              std::string_view name) {
-  split_policy_.CountRequest(call.instance_id, parent, name);
+  split_policy_.CountRequest(call.instance_id, parent, name, /*is_change=*/true);
   return {context_, inodes_, steps_, decisions_};
 }
 

@@ -16,6 +16,10 @@ constexpr size_t kMaxSampleCount = 2048;
 constexpr size_t kMaxCandidateCount = 8;
 // Fewer clients lose more with CAPABILITY_COMPLETE than they gain from a second shard.
 constexpr size_t kMinClientCount = 4;
+// A split waits for the slowest holder of a grant, so it is cheapest before a burst's peak. This
+// many writers indicate such a job. See journal/early-splits.md.
+constexpr size_t kMinWriterCount = 32;
+constexpr size_t kMinClientCountForEarlyBalance = 12;  // At one shard, in one window.
 // DirectoryPlacement balances the shards around a partition below these ratios to their mean load.
 constexpr double kMinPartitionLoadRatio = 0.5;
 constexpr double kMinShardLoadRatio = 1.3;
@@ -38,11 +42,13 @@ bool HoldsKey(const pb::StoredInode& partition, uint64_t key) {
 
 }  // namespace
 
-void SplitPolicy::CountRequest(InstanceId client_id, uint64_t partition, std::string_view name) {
+void SplitPolicy::CountRequest(InstanceId client_id, uint64_t partition, std::string_view name,
+                               bool is_change) {
   placement_.CountRequest();
   if ((++request_count_ & (sample_stride_ - 1)) != 0 || context_.map().shard_count() == 1) return;
   samples_.push_back({client_id, InodeId{partition},
-                      name.empty() ? std::nullopt : std::optional(ComputeRoutingKey(name))});
+                      name.empty() ? std::nullopt : std::optional(ComputeRoutingKey(name)),
+                      is_change});
   if (samples_.size() == kMaxSampleCount) {
     for (size_t index = 0; index < kMaxSampleCount / 2; ++index)
       samples_[index] = samples_[(2 * index) + 1];
@@ -53,45 +59,72 @@ void SplitPolicy::CountRequest(InstanceId client_id, uint64_t partition, std::st
 }
 
 Task<> SplitPolicy::EvaluateWindows() {
-  std::set<InodeId> overloading;
+  std::map<InodeId, Overload> overloads;
   for (TimePoint start_time = context_.runtime.GetTime();
-       !samples_.empty() || !overloading.empty();) {
+       !samples_.empty() || !overloads.empty();) {
     co_await context_.runtime.Sleep(context_.split_options.window);
     const TimePoint now = context_.runtime.GetTime();
     const double rate_per_sample = static_cast<double>(std::exchange(sample_stride_, 1)) /
                                    ToSeconds(now - std::exchange(start_time, now));
     request_count_ = 0;
+    placement_.set_has_many_clients(HasClients(samples_, kMinClientCountForEarlyBalance));
     std::map<InodeId, std::vector<Sample>> groups;
     for (const Sample& sample : std::exchange(samples_, {}))
       groups[sample.partition].push_back(sample);
     std::set<std::pair<size_t, InodeId>, std::greater<>> ranking;
     for (const auto& [partition, samples] : groups) ranking.emplace(samples.size(), partition);
 
-    const std::set<InodeId> previously_overloading = std::exchange(overloading, {});
+    std::map<InodeId, Overload> previous_overloads = std::exchange(overloads, {});
     for (const auto& [sample_count, partition] : ranking | std::views::take(kMaxCandidateCount)) {
       const std::span samples(groups[partition]);
-      if (co_await IsOverloading(samples, rate_per_sample * static_cast<double>(sample_count)))
-        overloading.insert(partition);
+      const double rate = rate_per_sample * static_cast<double>(sample_count);
+      bool is_busy = false;
+      if (co_await IsOverloading(samples, rate)) {
+        Overload& overload = overloads[partition] = std::move(previous_overloads[partition]);
+        is_busy = ExtendOverload(overload, samples, rate);
+      }
       if (splitter_.is_busy() || !inodes_.link_state().is_backfilled) continue;
-      const Status status = co_await SplitIfNeeded(
-          partition, samples,
-          overloading.contains(partition) && previously_overloading.contains(partition));
+      const Status status = co_await SplitIfNeeded(partition, samples, is_busy);
       if (!status) LOG(kError, "cannot read inode={}: {}", partition, status.error().message);
-      if (splitter_.is_busy()) overloading.erase(partition);  // Its load is about to halve.
+      if (splitter_.is_busy()) overloads.erase(partition);  // Its load is about to halve.
     }
   }
 }
 
-Task<bool> SplitPolicy::IsOverloading(std::span<const Sample> samples, double requests_per_second) {
-  if (requests_per_second < context_.split_options.min_requests_per_second) co_return false;
+bool SplitPolicy::HasClients(std::span<const Sample> samples, size_t min_client_count) {
   std::set<InstanceId> client_ids;
-  for (const Sample& sample : samples) client_ids.insert(sample.client_id);
-  if (client_ids.size() < kMinClientCount) co_return false;
-  co_await placement_.SamplePeerLoads();
+  return std::ranges::any_of(samples, [&](const Sample& sample) {
+    client_ids.insert(sample.client_id);
+    return client_ids.size() >= min_client_count;
+  });
+}
+
+Task<bool> SplitPolicy::IsOverloading(std::span<const Sample> samples, double requests_per_second) {
+  const DirectorySplitOptions& options = context_.split_options;
+  const bool has_changes = std::ranges::any_of(samples, &Sample::is_change);
+  if (requests_per_second < options.min_requests_per_second &&
+      (!has_changes || requests_per_second < options.min_shared_requests_per_second)) {
+    co_return false;
+  }
+  if (!HasClients(samples, kMinClientCount)) co_return false;
+  if (requests_per_second >= options.min_requests_per_second || !placement_.HasRecentSample())
+    co_await placement_.SamplePeerLoads();
   const double mean_load = placement_.GetMeanLoad();
-  co_return requests_per_second >
-      kMinPartitionLoadRatio* mean_load&& placement_.requests_per_second() >
-      kMinShardLoadRatio* mean_load;
+  co_return (requests_per_second > (kMinPartitionLoadRatio * mean_load)) &&
+      (placement_.requests_per_second() > (kMinShardLoadRatio * mean_load));
+}
+
+bool SplitPolicy::ExtendOverload(Overload& overload, std::span<const Sample> samples,
+                                 double requests_per_second) const {
+  const bool is_first_window = overload.high_rate_count == 0 && overload.writer_ids.empty();
+  const bool is_high = requests_per_second >= context_.split_options.min_requests_per_second;
+  overload.high_rate_count = is_high ? overload.high_rate_count + 1 : 0;
+  for (const Sample& sample : samples) {
+    if (sample.is_change && overload.writer_ids.size() < kMinWriterCount)
+      overload.writer_ids.insert(sample.client_id);
+  }
+  return overload.high_rate_count >= 2 ||
+         (overload.writer_ids.size() == kMinWriterCount && (is_high || !is_first_window));
 }
 
 Task<Status> SplitPolicy::SplitIfNeeded(InodeId partition_id, std::span<const Sample> samples,

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <optional>
 #include <set>
 #include <span>
@@ -20,18 +21,30 @@ class SplitPolicy {
 
   // Counts a request toward the load of `partition` and of this shard. An empty `name` stands for
   // one block of a listing.
-  void CountRequest(InstanceId client_id, uint64_t partition, std::string_view name);
+  void CountRequest(InstanceId client_id, uint64_t partition, std::string_view name,
+                    bool is_change = false);
 
  private:
   struct Sample {
     InstanceId client_id;
     InodeId partition;
     std::optional<uint64_t> routing_key;
+    bool is_change;
+  };
+
+  // Consecutive windows in which a partition had too much of the cluster's load.
+  struct Overload {
+    int high_rate_count = 0;          // Of the latest ones, those with min_requests_per_second.
+    std::set<InstanceId> writer_ids;  // At most kMinWriterCount.
   };
 
   Task<> EvaluateWindows();
-  // `is_busy` states that the load of `partition_id` has called for a split in two windows.
+  // Adds a window to `overload`, and returns whether its load calls for a split.
+  bool ExtendOverload(Overload& overload, std::span<const Sample> samples,
+                      double requests_per_second) const;
+  // `is_busy` is the result of ExtendOverload.
   Task<Status> SplitIfNeeded(InodeId partition_id, std::span<const Sample> samples, bool is_busy);
+  static bool HasClients(std::span<const Sample> samples, size_t min_client_count);
   Task<bool> IsOverloading(std::span<const Sample> samples, double requests_per_second);
 
   const ShardContext& context_;

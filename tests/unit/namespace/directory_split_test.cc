@@ -360,6 +360,39 @@ TEST(DirectorySplitTest, LoadSplitsADirectoryOnlyAsFarAsThatHelps) {
   EXPECT_EQ(CountSplitsUnderLoad(/*client_count=*/6, /*name_count=*/2), 0);
 }
 
+// Returns the number of splits after 4 s with about 500 requests/s, a quarter of the threshold for
+// few clients.
+uint64_t CountSplitsUnderModerateLoad(size_t client_count, bool is_change) {
+  NamespaceFixture fixture({.shard_count = 8, .metadata_server_count = 8}, {}, /*seed=*/1,
+                           client_count);
+  Simulator& simulator = fixture.simulator();
+  const InodeId directory = fixture.GetInodeId("/a");
+  fixture.ExpectSuccess({MakeFile("/a/file")});
+  const auto send_request = [&](int index) -> Task<> {
+    Client& client = fixture.DrawClient();
+    const std::string name = std::to_string(index);
+    if (is_change) {
+      EXPECT_OK(co_await client.MakeNode({}, directory, name, S_IFREG));
+    } else {
+      EXPECT_ERROR(co_await client.Lookup({}, directory, name), ErrorCode::kNotFound);
+    }
+  };
+  TaskScope requests;
+  for (int index = 0; index < 2000; ++index) {
+    requests.Spawn(send_request(index));
+    simulator.RunFor(2ms);
+  }
+  simulator.Run(requests.Join());
+  return simulator.GetTracePointCount("split.finished");
+}
+
+TEST(DirectorySplitTest, OnlyManyWritersSplitADirectoryBeforeItIsBusy) {
+  EXPECT_THAT(CountSplitsUnderModerateLoad(/*client_count=*/48, /*is_change=*/true),
+              testing::AllOf(testing::Ge(2), testing::Le(4)));
+  EXPECT_EQ(CountSplitsUnderModerateLoad(/*client_count=*/16, /*is_change=*/true), 0);
+  EXPECT_EQ(CountSplitsUnderModerateLoad(/*client_count=*/48, /*is_change=*/false), 0);
+}
+
 TEST(DirectorySplitTest, RenamesOfSubdirectoriesNeverChangeTheLinkCount) {
   for (const uint64_t seed : GetTestSeeds(3)) {
     SplitFixture fixture(seed);

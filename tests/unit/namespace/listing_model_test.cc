@@ -190,6 +190,7 @@ TEST(ListingModelTest, EachPageIsACommittedStateDespiteChangesAndFailovers) {
     SCOPED_TRACE(testing::Message() << "EPOCHFS_SEED=" << seed);
     SimulatedClusterOptions options{.shard_count = 2, .metadata_server_count = 3};
     // The partitions of a split directory have no common commit order.
+    options.metadata.split.min_shared_requests_per_second = std::numeric_limits<double>::infinity();
     options.metadata.split.min_requests_per_second = std::numeric_limits<double>::infinity();
     if (seed % 2 == 0) options.metadata.memory_budget_bytes = 16 * kMiB;  // Causes evictions.
     NamespaceFixture fixture(options, {}, seed, /*client_count=*/4);
