@@ -1,6 +1,7 @@
 // A small commit and its copy are written in parallel, and no mark follows them.
 #include <array>
 
+#include "unit/storage/node_fixture.h"
 #include "unit/storage/store_fixture.h"
 
 namespace epochfs {
@@ -114,6 +115,19 @@ TEST_F(CommitCopiesTest, PowerLossAtAnyPointIsNoDamage) {
           EXPECT_OK(co_await ReadAndCompare(1, 0, length));
         });
       });
+}
+
+// Release 0.2.0 would take damage to a commit without a mark for a torn write.
+TEST(CommitCopiesOfANodeTest, NeedFeatureLevel2) {
+  for (const FeatureLevel level : {FeatureLevel::kLevel1, FeatureLevel::kLevel2}) {
+    NodeFixture nodes(/*seed=*/1, {.map_server = {.feature_level = level}});
+    const pb::SegmentGrant grant =
+        nodes.GrantSegment(nodes.map().groups(PoolId::kData).front().group_id);
+    for (uint64_t offset = 0; offset < 200; ++offset)
+      ASSERT_OK(nodes.simulator().Run(nodes.AppendToAllMembers(grant, offset, 1)));
+    EXPECT_EQ(nodes.simulator().GetTracePointCount("storage.commit_copied") > 0,
+              level == FeatureLevel::kLevel2);
+  }
 }
 
 // Concurrent writers of records with and without copies, a power loss, and then one fault.
