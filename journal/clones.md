@@ -39,6 +39,17 @@ clones in progress ask again.
 `IsWrittenAfterLoss` compared segment ids to tell which extents are newer than a lost write. A clone's segment from a shard with a higher number
 always looked newer, so a lost range would have read as the old data. It now also compares the shard, and no clone goes into such a file.
 
+A retained row of a holder can be cloned again with a longer range. Ending its retention after that subtracted more bytes than it had added,
+so `snapshot list` was wrong. The retention now ends first.
+
+**A wrong guess.** The token's date was expected to keep a snapshot from losing a clone's data, but the test for that passed without it. The
+authority retains a shared segment for its own cut anyway. The date instead keeps a snapshot from retaining a later clone, and the test now checks that.
+
+## Results
+
+docs/clones.md has the table. A copy of 100 GiB takes 0.08 to 0.24 s against a target of 1 s, so nothing was tuned. No machine had 300 GiB for
+the replicas of a full file. One source therefore repeats 2 GiB, and another has 6,400 distinct segments of 4 KiB. The shards had all rows in their caches.
+
 ## Why it is off
 
 Plain `cp` reaches this code, and a wrong count deletes data. `kAreClonesEnabledByDefault` turns it on.

@@ -75,3 +75,9 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} needs {{ $value | humanizeDuration }} for a sync at p99. Check its disk."
+      - alert: EpochfsSnapshotsFailing
+        expr: sum(increase(epochfs_snapshot_failed_attempts_total[15m])) >= 3
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "Attempts to take a snapshot keep failing. Run epochfs status."

@@ -14,6 +14,8 @@ import epochfs
 from harness import Cluster, Mount, wait_until
 from harness.quota import assert_usage_matches_walk
 from harness.trees import ACL_USER_ID, MIB
+from test_cluster_identity import MINIMAL_CLUSTER_OPTIONS
+from test_fsck_repair import lose_added_shard
 from test_space_reclamation import get_used_bytes, make_directory_on_each_shard
 
 CONTENT = os.urandom(20 * MIB + 5)
@@ -66,6 +68,26 @@ def test_copies_and_restores_share_their_data(cluster: Cluster) -> None:
     assert (cluster.mount() / second.name / "restored").read_bytes() == CONTENT
     cluster.run("fsck")
     shutil.rmtree(second)
+    wait_until(lambda: get_used_bytes(cluster) == 0, "the data pool is empty")
+
+
+def test_clone_outlives_the_shard_of_its_source(unstarted_cluster: Cluster) -> None:
+    cluster = unstarted_cluster
+    cluster.start_all(*MINIMAL_CLUSTER_OPTIONS)
+    with lose_added_shard(cluster) as client:
+        paths = make_directory_on_each_shard(cluster, client, 2)
+        (lost_path,) = (path for path in paths if cluster.run_json("info", path)["shard"] == 1)
+        mount = cluster.mount("-o", "clones")
+        (mount / lost_path[1:] / "source").write_bytes(CONTENT)
+        copy_file(mount / lost_path[1:] / "source", mount / "copy")
+        assert list_segments(cluster, mount, mount / "copy") == list_segments(
+            cluster, mount, mount / lost_path[1:] / "source"
+        )
+        mount.unmount()
+    cluster.run("fsck", "--repair")  # It also checks that the new shard has the clone's tokens.
+    mount = cluster.mount()
+    assert (mount / "copy").read_bytes() == CONTENT
+    (mount / "copy").unlink()
     wait_until(lambda: get_used_bytes(cluster) == 0, "the data pool is empty")
 
 

@@ -123,6 +123,7 @@ Task<Result<pb::SharePage>> ShareHolder::CheckShares(CallContext& /*call*/,
     CO_ASSIGN_OR_RETURN(page, co_await ReadPage(begin_segment_id));
   }
   if (page.next_segment_id() == 0) page.set_next_segment_id(ToInteger(GetEndSegmentId(authority)));
+  if (!shard_.map().CheckShardExists(authority)) co_return page;  // A map restore has lost it.
   CO_ASSIGN_OR_RETURN(const SegmentShares missing,
                       co_await SendShares(shard_, authority, kFindMissingShares, page.shares()));
   // A share may have been released meanwhile.

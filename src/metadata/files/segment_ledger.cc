@@ -135,7 +135,10 @@ Result<pb::SegmentUsage*> SegmentLedger::GetUsage(SegmentId segment_id) {
 
 Result<pb::SegmentUsage*> SegmentLedger::FindOrAddUsage(SegmentId segment_id, GroupId group_id) {
   ASSIGN_OR_RETURN(pb::SegmentUsage * usage, FindUsage(segment_id));
-  if (usage != nullptr) return usage;
+  if (usage != nullptr) {
+    EndRetention(transaction_, *usage);  // It subtracts committed_length, which may now grow.
+    return usage;
+  }
   usage = &rows_[segment_id];
   usage->set_segment_id(ToInteger(segment_id));
   usage->set_group_id(ToInteger(group_id));

@@ -55,7 +55,7 @@ class SegmentLedger {
   Result<pb::SegmentUsage*> FindUsage(SegmentId segment_id);
   // The same, but fails with kCorrupt instead.
   Result<pb::SegmentUsage*> GetUsage(SegmentId segment_id);
-  // The same, but adds a row instead. For a clone.
+  // The same, but adds a row instead. The caller must then give the segment a reference or a token.
   Result<pb::SegmentUsage*> FindOrAddUsage(SegmentId segment_id, GroupId group_id);
   // Counts each segment of `extents` once.
   Result<uint64_t> SumGarbageBytes(std::span<const pb::Extent> extents);

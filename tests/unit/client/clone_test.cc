@@ -207,8 +207,6 @@ TEST_F(CloneTest, CrashAfterEachStepLosesAndLeaksNothing) {
 }
 
 TEST_F(CloneTest, SnapshotKeepsACloneOfAnExcludedFile) {
-  // The segment ids of /a then exceed the counter of /b.
-  for (int index = 0; index < 200; ++index) Write("/a/source", content_);
   const InodeId scratch = RunTask(MakeDirectory(client(), "/a/scratch"));
   pb::AttributeChanges changes;
   changes.set_is_excluded_from_snapshots(true);
@@ -229,6 +227,17 @@ TEST_F(CloneTest, SnapshotKeepsACloneOfAnExcludedFile) {
   }
 }
 
+TEST_F(CloneTest, SnapshotDoesNotRetainALaterClone) {
+  // The id counter of /a then exceeds the segment ids of /b.
+  for (int index = 0; index < 200; ++index) Write("/a/source", "");
+  ChangeSnapshot(kCreateSnapshot, "first");
+  Write("/b/later", content_);
+  EXPECT_EQ(Clone("/b/later", "/a/copy"), content_.size());
+  RemoveAndWait("/b/later");
+  RemoveAndWait("/a/copy");
+  EXPECT_EQ(GetUsedBytes(), 0);
+}
+
 TEST_F(CloneTest, RestoredFileOutlastsItsSnapshot) {
   for (const std::string path : {"/a/restored", "/b/restored"}) {
     SCOPED_TRACE(path);
@@ -246,6 +255,19 @@ TEST_F(CloneTest, RestoredFileOutlastsItsSnapshot) {
     simulator().RunFor(kDeletionDelay);
     EXPECT_EQ(GetUsedBytes(), 0);
   }
+}
+
+TEST_F(CloneTest, RetainedSegmentIsClonedWithALongerRange) {
+  const FileHandle source = Open("/a/source", O_RDONLY);
+  const FileHandle target = Open("/b/prefix", O_WRONLY | O_CREAT);
+  EXPECT_EQ(RunTask(client().CloneRange(GetSuperuser(), {source, 0}, {target, 0}, 1000)), 1000);
+  ASSERT_OK(client().Close(target));
+  ChangeSnapshot(kCreateSnapshot, "first");
+  RemoveAndWait("/b/prefix");
+  EXPECT_EQ(Clone("/a/source", "/b/whole"), content_.size());
+  ASSERT_OK_AND_ASSIGN(const auto listing, CallAs(Role::kAdmin, kSnapshotAuthorityShard,
+                                                  kListSnapshots, pb::ListSnapshotsRequest()));
+  EXPECT_EQ(listing.snapshots(0).retained_bytes(), 0);
 }
 
 TEST_F(CloneTest, LostTokenIsRestoredBeforeAnyDeletion) {
