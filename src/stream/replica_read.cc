@@ -167,7 +167,7 @@ Task<Result<Bytes>> ReadFromReplicas(StorageClient& storage, pb::Extent extent) 
           co_await locator.LocateSegment(segment_id, stripe.stripe_id(), kLocateTimeout);
       if (!location && !IsTransientError(location.error().code))
         co_return std::unexpected(location.error());
-      if (location && !location->is_referenced)
+      if (location && !location->is_referenced && is_conclusive)
         co_return MakeError(ErrorCode::kNotFound, "segment_id={} was deleted", segment_id);
       if (location && location->stripe.stripe_id() != stripe.stripe_id()) {
         storage.runtime().ReachTracePoint("stream.stripe_located_after_failure");

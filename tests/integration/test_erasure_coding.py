@@ -1,6 +1,7 @@
 """Erasure coding on real processes: the commands, crashes at each step, and the promises."""
 
 import os
+import subprocess
 import time
 from typing import Any
 
@@ -10,6 +11,7 @@ from checker.faults import interrupt_nodes
 from checker.scenario import check_promises, enable_audit_trace
 from epochfs import Client
 from harness import Cluster, wait_until
+from test_space_reclamation import make_directory_on_each_shard
 
 MIB = 1 << 20
 ROLE_BY_STEP = {
@@ -86,6 +88,33 @@ def test_commands_show_coded_data_that_survives_two_erased_disks(cluster: Cluste
     assert (cluster.mount().path / "large").read_bytes() == contents["/large"]
     with Client(cluster.config_path) as client:
         client.unlink("/large")
+    wait_until(lambda: get_bytes(cluster, "raw_bytes") == 0, "the fragments are deleted")
+
+
+def test_snapshots_and_clones_keep_stripes(cluster: Cluster) -> None:
+    mount, content = cluster.mount("-o", "clones"), os.urandom(4 * MIB)
+    with Client(cluster.config_path) as client:
+        first, second = (mount / p[1:] for p in make_directory_on_each_shard(cluster, client, 2))
+    for name in ("removed-before", "removed-after"):
+        (first / name).write_bytes(content)
+    cluster.run("snapshot", "create", "daily")
+    (first / "removed-before").unlink()
+    cluster.run("pool", "set-coding", "data", "--delay", 0)
+    wait_until_coded(cluster, 2 * len(content))
+    (first / "removed-after").unlink()
+    subprocess.run(["cp", first / ".snapshots/daily/removed-after", second / "clone"], check=True)
+    extent = cluster.run_json("info", f"{second.name}/clone")["extents"][0]
+    assert extent["code"] == "3+2"
+    with interrupt_nodes(cluster, "erase", extent["nodes"][:2]):
+        snapshot = cluster.mount() / first.name / ".snapshots/daily"
+        assert [path.read_bytes() == content for path in snapshot.iterdir()] == [True, True]
+    cluster.wait_until_healthy()
+    cluster.run("fsck")
+
+    cluster.run("snapshot", "delete", "daily")
+    wait_until_coded(cluster, len(content))
+    assert_contents(cluster, {f"/{second.name}/clone": content})
+    (second / "clone").unlink()
     wait_until(lambda: get_bytes(cluster, "raw_bytes") == 0, "the fragments are deleted")
 
 

@@ -16,6 +16,7 @@ void RunSeeds(bool should_change_membership) {
   for (const uint64_t seed : seeds) {
     ClusterSimulation simulation(seed, {}, kNodeCounts[seed / 2 % kNodeCounts.size()]);
     simulation.EnableCoding();
+    if (seed % 3 == 1) simulation.EnableClones();
     if (should_change_membership) simulation.EnableMembershipChanges();
     for (const auto& [name, count] : simulation.RunScenario()) totals[name] += count;
   }
