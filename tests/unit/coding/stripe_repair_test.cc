@@ -235,6 +235,18 @@ TEST(StripeRepairTest, EmptyCodedGroupsNeitherWaitForANodeNorKeepIt) {
   EXPECT_OK(fixture.ChangeNode(NodeId{2}, pb::ChangeNodeRequest::REMOVE));
 }
 
+TEST(StripeRepairTest, EmptyCodedGroupNeedsNoAcceptedLoss) {
+  CodingFixture fixture(19);
+  ASSERT_OK(fixture.SetCoding(true));
+  ASSERT_TRUE(fixture.RunUntil([&] { return !fixture.map().coded_groups().empty(); }));
+  const GroupMembers stopped_ids =
+      ChooseMembersWithoutReplicaGroup(fixture.map(), fixture.map().coded_groups().front(), 4);
+  ASSERT_EQ(stopped_ids.size(), 4);
+  for (const NodeId node_id : stopped_ids) fixture.GetProcess(node_id).Crash();
+  fixture.simulator().RunFor(30s);
+  EXPECT_TRUE(fixture.RunUntil([&] { return fixture.GetStatus().problems().empty(); }));
+}
+
 TEST(StripeRepairTest, OtherNodesDecodeMostGroupsOfAnErasedDisk) {
   CodingFixture fixture(18);
   for (int count = 0; count < 100; ++count) fixture.AddFile(8 * kKiB);

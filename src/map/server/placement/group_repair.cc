@@ -178,12 +178,13 @@ class CodedGroupRepairer : public GroupRepairer {
              (!is_in || SharesFailureDomain(map(), group, index));
     }
     const size_t source_count = map().CountReadableFragments(group);
-    if (source_count < group.min_source_count() && !IsFormerMemberUp(group, index))
+    const bool is_empty = has_all_reports_ && map().CountAvailableReplicas(group) > 0 &&
+                          usage_.GetCodedBytes(group.group_id) == 0;
+    if (source_count < group.min_source_count() && !is_empty && !IsFormerMemberUp(group, index))
       return node.is_lost() && source_count > 0 && MayHaveLostStripes(map(), group.group_id, 0);
     if (is_in) return HasNoSpaceForCopy(group, index) || IsExcessDecode(group, index);
     const bool may_return = node.membership() == pb::NodeInfo::OUT && !node.is_lost() &&
                             group.HasIntactMember(node_id) && !overdue_node_ids_.contains(node_id);
-    const bool is_empty = usage_.GetCodedBytes(group.group_id) == 0 && has_all_reports_;
     return !may_return || is_empty || source_count + 1 < group.member_count();
   }
 
