@@ -6,12 +6,15 @@
 #include "client/namespace/pending_mutation.h"
 #include "client/requests.h"
 #include "protocol/permissions.h"
+#include "runtime/for_each.h"
 
 namespace epochfs {
 namespace {
 
 // The release can block on a page whose read waits for the write.
 constexpr Duration kPageReleaseTimeout = 10s;
+// More would delay other clients' requests in the shard's queue. See journal/snapshots.md.
+constexpr size_t kShardCommitConcurrency = 64;
 constexpr Duration kMinPageDropGracePeriod = 20ms;
 constexpr Duration kMaxPageDropGracePeriod = 2s;
 
@@ -317,9 +320,11 @@ Task<> FileWriter::CommitShardWrites(ShardId shard_id) {
        entry != streams_.end() && GetShard(entry->first) == shard_id; ++entry) {
     inode_ids.push_back(entry->first);
   }
-  TaskScope commits;
-  for (const InodeId inode_id : inode_ids) commits.Spawn(CommitAcknowledgedWrites(inode_id));
-  co_await commits.Join();
+  std::ignore = co_await ForEachConcurrently(inode_ids, kShardCommitConcurrency,
+                                             [this](InodeId inode_id) -> Task<Status> {
+                                               co_await CommitAcknowledgedWrites(inode_id);
+                                               co_return {};
+                                             });
 }
 
 std::optional<pb::StreamPosition> FileWriter::GetNextCommitPosition(InodeId inode_id) const {
