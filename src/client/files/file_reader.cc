@@ -121,6 +121,7 @@ std::vector<CachedRange> FileReader::ExportCachedRanges(const OpenFile& file, ui
     if (ranges.empty() || ranges.back().GetEndOffset() != end_offset) break;
     offset = end_offset;
   }
+  CHECK(file.inode().is_exported, "the export of inode={} has ended", file.inode().id);
   return ranges;
 }
 
