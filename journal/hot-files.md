@@ -49,3 +49,21 @@ took 0.50 to 0.68 s.
 | --- | --- | --- | --- |
 | Six processes read 512 MiB in calls of 128 KiB | 0.11 to 0.18 | 0.61; 0.63 | 0.31 to 0.52 |
 | One reads 32 MiB in calls of 4 KiB | 0.014 to 0.019 | 0.19; 0.17 | 0.08 to 0.26 |
+
+### Split reads
+
+The kernel splits a call of 1 MiB with an unaligned buffer, and any larger one. Such a call needs one snapshot, so it still goes to the event loop, where the copy is 60% of the work.
+Its replies now start the reply threads by their size. Six readers took 1.2 to 1.4 s before that and 0.7 to 1.1 s after, under different loads.
+
+The commit "Copy large ranges of the reclaimable cache on workers" moved that copy to a worker, and was reverted. Two alternations of two runs, at a load average of 65 to 100:
+
+| Seconds for 512 MiB | On the event loop | On workers |
+| --- | --- | --- |
+| One reader, calls of 1 MiB | 0.20 to 0.25 | 0.30 to 0.43 |
+| Six readers, calls of 1 MiB | 0.66 to 1.12 | 0.64 to 1.28 |
+| Six readers, calls of 16 MiB | 1.03 to 1.53 | 0.66 to 1.42 |
+
+## Imports
+
+A warm import of pandas and SciPy sends 96,000 requests for 1,500 files, and 88,000 of them are `GETATTR` and `LOOKUP`. At the 10 us of an empty file system on `/dev/fuse`, they alone
+take as long as the import does on a local disk. Opens, reads and listings together took 0.13 s in their handlers, so listings are not cached.

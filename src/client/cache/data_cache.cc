@@ -5,7 +5,6 @@
 #include <algorithm>
 
 #include "base/metrics.h"
-#include "runtime/compute_on_worker.h"
 #include "stream/coding/stripe_read.h"
 #include "stream/extent_map.h"
 
@@ -20,10 +19,6 @@ constexpr uint64_t kBlockOverheadBytes = 256;
 // Small, so that data which is read once reuses the same pages.
 constexpr uint64_t kMaxReadCapacityBytes = 32 * kMiB;
 constexpr uint64_t kMaxUnreadCapacityBytes = 256 * kMiB;
-// Such a copy takes several times as long as the two wake-ups of a worker.
-constexpr uint64_t kMinWorkerCopySize = 512 * kKiB;
-// Every worker can be blocked on a mapped page whose read needs the copy.
-constexpr Duration kWorkerCopyTimeout = 100ms;
 
 void AppendZeros(BytesList& list, uint64_t length) {
   if (length == 0) return;
@@ -140,33 +135,12 @@ std::optional<DataCache::BlockRange> DataCache::FindBlock(const pb::Extent& exte
 
 // The block belongs to one read, and is not in blocks_.
 std::optional<DataCache::BlockRange> DataCache::CopyReclaimableBlock(const pb::Extent& extent) {
-  const uint64_t length = reclaimable_cache_.GetPrefixLength(GetPosition(extent), extent.length());
-  if (length == 0) return std::nullopt;
+  const Bytes copy = reclaimable_cache_.CopyPrefix(GetPosition(extent), extent.length());
+  if (copy.empty()) return std::nullopt;
   const auto block = std::make_shared<Block>();
-  std::optional<CachedRange> range;
-  if (length >= kMinWorkerCopySize)
-    range = reclaimable_cache_.ExportPrefix(GetPosition(extent), length);
-  if (range) {
-    const pb::Extent prefix = ClipExtent(extent, extent.offset(), extent.offset() + length);
-    loads_.Spawn(CopyOnWorker(block, *std::move(range), prefix));
-  } else {
-    block->data = reclaimable_cache_.CopyPrefix(GetPosition(extent), length);
-    if (block->data->empty()) return std::nullopt;
-    block->loaded.Set();
-  }
-  return BlockRange{.block = block, .logical_offset = extent.offset(), .length = length};
-}
-
-Task<> DataCache::CopyOnWorker(std::shared_ptr<Block> block, CachedRange range, pb::Extent extent) {
-  Runtime& runtime = storage_.runtime();
-  const std::optional<std::optional<Bytes>> result = co_await runtime.RunWithTimeout(
-      ComputeOnWorker(runtime, [range] { return range.Read(); }), kWorkerCopyTimeout);
-  if (const std::optional<Bytes> copy = result ? *result : range.Read()) {
-    block->data = *copy;
-  } else {
-    block->data = co_await storage_.ReadExtent(std::move(extent));
-  }
+  block->data = copy;
   block->loaded.Set();
+  return BlockRange{.block = block, .logical_offset = extent.offset(), .length = copy.size()};
 }
 
 DataCache::BlockRange DataCache::StartLoad(pb::Extent extent, uint64_t file_size) {

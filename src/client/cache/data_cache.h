@@ -63,7 +63,6 @@ class DataCache {
   BlockRange StartLoad(pb::Extent extent, uint64_t file_size);
 
   std::optional<CachedRange> ExportBlock(const BlockRange& range);
-  Task<> CopyOnWorker(std::shared_ptr<Block> block, CachedRange range, pb::Extent extent);
   Task<> LoadBlock(std::shared_ptr<Block> block, pb::Extent extent);
   // May evict any loaded block, `block` too.
   void RecordUse(Block& block, uint64_t read_bytes);
