@@ -53,3 +53,34 @@ thread does, never both. Reads are serialized, which keeps the order of a `RELEA
 
 Only a receiver thread reads the path of a `stat`, because that can wait for a page fault. The loop reads the device again if the
 threads have made no progress for 20 ms.
+
+The first version let a wrong answer through: a nonblocking `flock` got `EAGAIN` after the holder's `close` had returned. Before
+it confirmed a lock, the client gave the event loop 512 iterations to read the kernel's queue, but the loop no longer read it, and
+the receiver thread was waiting for a core. The client now waits for a marker that `DeviceReader` queues once the kernel's queue is drained.
+
+## Results
+
+The saturated main job on tmpfs: 8 mounts, 32 AMD EPYC vCPUs, three alternating runs of 5 s after 12 s. All rows but the first are
+one build, with parts turned off. A run with over 5% of steal time has an asterisk.
+
+| Variant | Files/s | CPU of servers and mounts, ms per file |
+| --- | --- | --- |
+| Release 0.2.0 | 941\*; 1,234; 1,290 | 16.6\*; 14.4; 14.5 |
+| Without the table | 1,350; 1,392; 1,286 | 10.5; 10.2; 10.9 |
+| The table, on the event loop | 1,597; 1,613; 1,541\* | 8.7; 8.6; 9.0\* |
+| **The table, with receiver threads** | 1,440\*; 2,195; 2,230 | 9.7\*; 7.7; 7.9 |
+| The table, [over io_uring](fuse-over-io-uring.md) | 2,083\*; 2,405; 2,238 | 9.4\*; 8.7; 9.1 |
+| With receiver threads and a 5 s timeout for directory entries, which is not coherent | 2,370; 1,846; 2,427 | 6.8; 8.5; 6.8 |
+
+The table answers 130 of a file's 162 requests. A receiver thread spends a twentieth of its time in the table, and most in the kernel.
+
+## Cached directory entries
+
+The last row bounds their gain at about a tenth of the rate and a seventh of the CPU time. They were not built, because each way
+to make them exact has an unsolved case:
+
+- The mount would hold the parent's `GETATTR` until a notification has dropped the entry. A create sends that request under the
+  parent's lock, which the notification needs.
+- An invalidation detaches submounts and breaks `getcwd`, also when only the grant has ended. An expiry does not, but an earlier
+  lookup's reply can undo it.
+- Without its `LOOKUP`, the mount cannot tell the last component of a `stat` from an ancestor, or see the source of a directory's rename.

@@ -421,6 +421,10 @@ void Client::SetRequestQueueProbe(std::function<bool()> probe) {
   supervisor_->options().has_queued_requests = std::move(probe);
 }
 
+void Client::SetRequestQueueBarrier(std::function<Task<>()> barrier) {
+  supervisor_->options().wait_for_queued_requests = std::move(barrier);
+}
+
 void Client::SetLockRecorder(HeldLocks::Recorder recorder) {
   supervisor_->held_locks().set_recorder(std::move(recorder));
 }

@@ -202,6 +202,8 @@ class Client {
   // whether that queue has unread requests. The client lets the adapter read them before it
   // confirms a lock.
   void SetRequestQueueProbe(std::function<bool()> probe);
+  // For a queue that other threads read. The client first awaits `barrier`, which may be null.
+  void SetRequestQueueBarrier(std::function<Task<>()> barrier);
   // `recorder`, which may be null, runs before an owner requests its first lock on a file, and can
   // fail that request. The client keeps the returned guard while the owner relies on a lock there.
   void SetLockRecorder(std::function<Result<std::shared_ptr<void>>(InodeId)> recorder);

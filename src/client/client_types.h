@@ -100,6 +100,7 @@ struct ClientOptions {
   std::function<void(std::shared_ptr<void>)> on_eviction;  // See Client::SetEvictionHandler.
   std::function<void(InodeId)> on_read_release;            // See Client::SetReadReleaseHandler.
   std::function<bool()> has_queued_requests;               // See Client::SetRequestQueueProbe.
+  std::function<Task<>()> wait_for_queued_requests;        // See Client::SetRequestQueueBarrier.
   DirectoryObserver* directory_observer = nullptr;
   ExportObserver* export_observer = nullptr;
   KernelCacheObserver* kernel_cache_observer = nullptr;  // Needs a mount_point.

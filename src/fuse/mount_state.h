@@ -35,8 +35,8 @@ namespace epochfs::fuse {
 // The state that the request handlers of one mount share.
 struct MountState {
   MountState(SystemRuntime& runtime, Client& client) : runtime(runtime), client(client) {
-    client.SetRequestQueueProbe(
-        [this] { return session.HasQueuedRequests() || hidden_connection.HasQueuedRequests(); });
+    client.SetRequestQueueProbe([this] { return hidden_connection.HasQueuedRequests(); });
+    client.SetRequestQueueBarrier([this] { return dispatcher.WaitForQueuedReleases(); });
     // A close takes effect before the thread's next call, although two connections report it.
     dispatcher.SetBatchHandler([this](bool has_table_hits) {
       if (has_table_hits) this->client.RecordExportedCall();
@@ -57,6 +57,7 @@ struct MountState {
   MountState(const MountState&) = delete;
   ~MountState() {
     client.SetRequestQueueProbe(nullptr);
+    client.SetRequestQueueBarrier(nullptr);
     client.SetReadReleaseHandler(nullptr);
     client.SetDirectoryObserver(nullptr);
     client.SetExportObserver(nullptr);

@@ -145,6 +145,7 @@ Task<Status> WaitForLockRelease(ClientInstance& instance, std::shared_ptr<OpenFi
 
 Task<> WaitForUnlocks(Runtime& runtime, const ClientOptions& options, const HeldLocks& locks,
                       InodeId inode_id) {
+  if (options.wait_for_queued_requests) co_await options.wait_for_queued_requests();
   for (int iteration = 0; iteration < kMaxDrainIterationCount; ++iteration) {
     if (!options.has_queued_requests || !options.has_queued_requests()) break;
     co_await runtime.Sleep(0s);

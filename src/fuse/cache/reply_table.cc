@@ -89,8 +89,7 @@ Outcome ReplyTable::FindReply(const Query& query, TableReply& reply) {
   if (caller.hits.trace != Trace::kUnchanged)
     caller.follows_lookup = caller.hits.trace == Trace::kLastLookup;
   if (!std::exchange(caller.is_listed, true)) threads_with_hits_.push_back(thread_id);
-  reply.unsent_guard.reset(&unsent_reply_counts_[thread_id % unsent_reply_counts_.size()].value);
-  ++*reply.unsent_guard;
+  reply.unsent_guard = CountUnsentReply(thread_id);
   return Outcome::kHit;
 }
 

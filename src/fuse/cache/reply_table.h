@@ -27,17 +27,19 @@
 
 namespace epochfs::fuse {
 
-// The message for /dev/fuse. Destroy it once the kernel has it.
-struct TableReply {
-  struct CountDecrementer {
-    void operator()(std::atomic<uint32_t>* count) const { --*count; }
-  };
+struct CountDecrementer {
+  void operator()(std::atomic<uint32_t>* count) const { --*count; }
+};
+// Destroy it once the kernel has the reply; see ReplyTable::GetUnsentReplyCount.
+using UnsentReplyGuard = std::unique_ptr<std::atomic<uint32_t>, CountDecrementer>;
 
+// The message for /dev/fuse.
+struct TableReply {
   fuse_out_header header{};
   std::array<char, 256> body;
   bool needs_path = false;  // The outcome depends on the path of a stat. Also set for a miss.
   BytesList data;           // Replaces `body` for a read.
-  std::unique_ptr<std::atomic<uint32_t>, CountDecrementer> unsent_guard;
+  UnsentReplyGuard unsent_guard;
 };
 
 // FindReply is thread-safe. All other methods are for the event loop.
@@ -116,6 +118,12 @@ class ReplyTable final : public ExportObserver {
   // Positive while a reply to the thread exists, and perhaps for other threads' replies.
   const std::atomic<uint32_t>& GetUnsentReplyCount(pid_t thread_id) const {
     return unsent_reply_counts_[thread_id % unsent_reply_counts_.size()].value;
+  }
+  // Thread-safe.
+  UnsentReplyGuard CountUnsentReply(pid_t thread_id) {
+    UnsentReplyGuard guard(&unsent_reply_counts_[thread_id % unsent_reply_counts_.size()].value);
+    ++*guard;
+    return guard;
   }
   // Call after TakeAllHits. Removes the threads without new hits, which may have exited.
   void RemoveIdleCallers();

@@ -26,7 +26,6 @@ bool MayHaveDirectoryRow(MountState& mount, KernelNode node, const pb::Attribute
 void ApplyHits(MountState& mount, pid_t thread_id, const ReplyTable::Hits& hits) {
   const std::shared_ptr<ThreadRecord> thread = mount.callers.threads.GetRecord(thread_id);
   const LookupHistory::Lookup& lookup = hits.last_lookup;
-  thread->unsent_reply_count = &mount.reply_table.GetUnsentReplyCount(thread_id);
   thread->AddRequests(hits.step_count);
   if (hits.step_node_id != 0) {
     mount.rename_barrier.RecordStep(
@@ -93,8 +92,9 @@ void ApplyTableHits(MountState& mount, pid_t thread_id) {
   mount.reply_table.TakeHits(thread_id, std::bind_front(ApplyHits, std::ref(mount)));
 }
 
-void UpdateTableCaller(MountState& mount, const ThreadRecord& thread, const Credentials& caller) {
+void UpdateTableCaller(MountState& mount, ThreadRecord& thread, const Credentials& caller) {
   if (thread.thread_id() == 0) return;
+  thread.unsent_reply_count = &mount.reply_table.GetUnsentReplyCount(thread.thread_id());
   if (thread.NeedsHandler(mount.callers.inspector.ReadClock())) {
     mount.reply_table.DisableCaller(thread.thread_id());
     return;

@@ -18,7 +18,7 @@ void PublishEntry(MountState& mount, KernelNode parent, const std::string& name,
 // Call at the start of each handler. Brings the record of its thread up to date.
 void ApplyTableHits(MountState& mount, pid_t thread_id);
 // Call directly before each reply of a handler.
-void UpdateTableCaller(MountState& mount, const ThreadRecord& thread, const Credentials& caller);
+void UpdateTableCaller(MountState& mount, ThreadRecord& thread, const Credentials& caller);
 // See RenameBarrier.
 void HoldWalks(MountState& mount, KernelNode directory);
 

@@ -8,6 +8,7 @@
 
 #include <algorithm>
 
+#include "fuse/session/kernel_messages.h"
 #include "fuse/session/kernel_session.h"
 #include "runtime/system/busy_waiter.h"
 
@@ -32,11 +33,10 @@ constexpr size_t kMinLargeReadSize = 32 * kKiB;
 constexpr Duration kLargeReadSpinTimeout = 100us;
 constexpr int kMaxThreadCount = 12;
 constexpr int kCoreCountPerThread = 4;
+// A busy mount's queue may never be empty. It is FIFO, with one request for each blocked thread.
+constexpr uint32_t kMaxKernelQueueLength = 131072;
 constexpr int kPollTimeoutMs = 5;
 constexpr Duration kProgressCheckInterval = 20ms;
-
-// libfuse's limit for the data of a write, and a page for its headers.
-size_t GetBufferSize() { return size_t{257} * getpagesize(); }
 
 uint32_t GetMaxThreadCount() {
   cpu_set_t cores{};
@@ -60,15 +60,6 @@ void WriteReply(int device, TableReply& reply) {
   std::ignore = writev(device, parts.data(), static_cast<int>(parts.size()));
 }
 
-void TranslateRoot(fuse_in_header& header, KernelNode root) {
-  const auto translate = [&](uint64_t& node_id) {
-    if (node_id == FUSE_ROOT_ID) node_id = root.id;
-  };
-  translate(header.nodeid);
-  if (header.opcode == FUSE_RENAME || header.opcode == FUSE_RENAME2)
-    translate(reinterpret_cast<fuse_rename_in*>(&header + 1)->newdir);
-}
-
 }  // namespace
 
 DeviceReader::DeviceReader(SystemRuntime& runtime, int device, KernelNode root,
@@ -78,7 +69,7 @@ DeviceReader::DeviceReader(SystemRuntime& runtime, int device, KernelNode root,
       root_(root),
       responder_(responder),
       max_thread_count_(GetMaxThreadCount()),
-      buffer_(GetBufferSize()) {}
+      buffer_(GetMaxMessageSize()) {}
 
 DeviceReader::~DeviceReader() {
   is_stopped_ = true;
@@ -102,7 +93,7 @@ Task<> DeviceReader::WaitForRequests() {
     co_return;
   }
   if (!watcher_) watcher_ = runtime_.WatchDescriptor(device_);
-  if (!has_active_thread) {
+  if (!has_active_thread && !has_other_source_) {
     co_await watcher_->WaitUntilReadable();
   } else {
     const auto wait_for_threads = [this]() -> Task<> { co_await wake_up_->Wait(); };
@@ -164,6 +155,7 @@ DeviceReader::ReadResult DeviceReader::ReadRequest(const MutableBytes& buffer, b
   } while (size < 0 && (errno == EINTR || errno == ENOENT));
   if (size < 0) {
     if (errno != EAGAIN) error_number_ = errno;
+    if (QueueDueMarkers()) WakeEventLoop();
     return ReadResult::kNoRequest;
   }
   auto& header = *reinterpret_cast<fuse_in_header*>(buffer.data());
@@ -172,18 +164,20 @@ DeviceReader::ReadResult DeviceReader::ReadRequest(const MutableBytes& buffer, b
   if (!is_event_loop) thread_read_count_.fetch_add(1, std::memory_order_relaxed);
   bool should_wake_event_loop = false;
   if (responder_ == nullptr || !TableResponder::IsQuery(message)) {
-    should_wake_event_loop = QueueRequest(message);
+    should_wake_event_loop = QueueRequest(Bytes::Copy(message));
+    should_wake_event_loop |= QueueDueMarkers();
     lock.Release();
   } else {
     RecordQuery(static_cast<pid_t>(header.pid));
     ++held_query_count_;
+    if (QueueDueMarkers()) WakeEventLoop();
     lock.Release();
     const bool is_copying = !is_event_loop && header.opcode == FUSE_READ && HasLargeReads();
     if (is_copying && ++copying_thread_count_ >= active_thread_count_) ActivateThread();
     const absl::Cleanup end_copy = [&] { copying_thread_count_ -= is_copying ? 1 : 0; };
     TableReply reply;
     const bool is_hit = responder_->FindReply(message, /*may_block=*/!is_event_loop, reply);
-    should_wake_event_loop = !is_hit && QueueRequest(message);
+    should_wake_event_loop = !is_hit && QueueRequest(Bytes::Copy(message));
     --held_query_count_;
     if (reply.needs_path) stat_bursts_.RecordStat(Clock::now());
     if (is_hit) {
@@ -196,11 +190,28 @@ DeviceReader::ReadResult DeviceReader::ReadRequest(const MutableBytes& buffer, b
   return ReadResult::kQueued;
 }
 
-bool DeviceReader::QueueRequest(std::string_view message) {
-  Bytes copy = Bytes::Copy(message);
+bool DeviceReader::QueueRequest(Bytes message) {
   const absl::MutexLock lock(&queue_mutex_);
-  queue_.push_back(std::move(copy));
+  queue_.push_back(std::move(message));
   return queue_.size() == 1;
+}
+
+void DeviceReader::AddMarker(Bytes marker) {
+  const absl::MutexLock lock(&read_mutex_);
+  markers_.push_back({std::move(marker), kMaxKernelQueueLength});
+  if (QueueDueMarkers()) WakeEventLoop();
+}
+
+bool DeviceReader::QueueDueMarkers() {
+  if (markers_.empty()) return false;
+  const bool is_drained = !WaitUntilReadable(device_, /*timeout_ms=*/0);
+  bool was_queue_empty = false;
+  std::erase_if(markers_, [&](Marker& marker) {
+    if (!is_drained && --marker.remaining_read_count > 0) return false;
+    was_queue_empty |= QueueRequest(marker.message);
+    return true;
+  });
+  return was_queue_empty;
 }
 
 void DeviceReader::RecordQuery(pid_t thread_id) {
@@ -243,7 +254,7 @@ void DeviceReader::ActivateThread() {
 
 void DeviceReader::RunThread() {
   pthread_setname_np(pthread_self(), "epochfs-receive");
-  const MutableBytes buffer(GetBufferSize());
+  const MutableBytes buffer(GetMaxMessageSize());
   while (true) {
     activations_.acquire();
     if (is_stopped_ && active_thread_count_ == 0) return;

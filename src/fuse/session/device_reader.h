@@ -43,12 +43,30 @@ class DeviceReader {
   Task<> StopThreads();
   void StopWatching() { watcher_.reset(); }
 
+  // Queues `marker` behind all requests but queries that the kernel has now. Thread-safe.
+  void AddMarker(Bytes marker);
+
+  // For the requests and errors of another transport. The last two are thread-safe.
+  void ExpectOtherSource() { has_other_source_ = true; }
+  void AddRequest(Bytes message) {
+    if (QueueRequest(std::move(message))) WakeEventLoop();
+  }
+  void ReportError(int error_number) {
+    error_number_ = error_number;
+    WakeEventLoop();
+  }
+
  private:
   enum class ReadResult : uint8_t { kNoRequest, kAnswered, kQueued };
+  struct Marker {
+    Bytes message;
+    uint32_t remaining_read_count = 0;
+  };
 
   ReadResult ReadRequest(const MutableBytes& buffer, bool is_event_loop);
   // Returns whether the queue was empty.
-  bool QueueRequest(std::string_view message);
+  bool QueueRequest(Bytes message);
+  bool QueueDueMarkers();  // The same. Call it after each read, under read_mutex_.
   bool HasQueuedRequests();
   void RecordQuery(pid_t thread_id);
   void RecordLargeRead(pid_t thread_id);
@@ -75,8 +93,10 @@ class DeviceReader {
   Timer progress_timer_;
   uint64_t checked_read_count_ = 0;
   bool are_threads_stalled_ = false;
+  bool has_other_source_ = false;
 
-  absl::Mutex read_mutex_;  // Held from a read until its request is queued. Guards the next three.
+  absl::Mutex read_mutex_;  // Held from a read until its request is queued. Guards the next four.
+  std::vector<Marker> markers_;
   pid_t last_thread_id_ = 0;
   std::chrono::steady_clock::time_point window_start_time_;
   uint32_t caller_change_count_ = 0;  // Since window_start_time_.

@@ -1,0 +1,32 @@
+# FUSE over io_uring
+
+## Problem
+
+With the [reply table](reply-table.md), a cached request costs almost only its two wake-ups, which on `/dev/fuse` usually cross
+cores. Over io_uring the kernel queues a request on the caller's CPU, where a pinned thread can answer it.
+
+libfuse 3.14 lacks the transport, so `RingThread` and `RingReader` implement it, and pass libfuse the messages of `/dev/fuse`.
+
+## What the handlers expect, and the rings lack
+
+| Property of `/dev/fuse` | How it is restored |
+| --- | --- |
+| The kernel has a reply when the write returns. Several mechanisms then read the caller's state in `/proc` | The event loop commits such replies through a ring of its own. Only replies that already could be threaded go to the CPU's thread |
+| A request is always delivered | A held request keeps its entry, so a thread registers more. The kernel gives a waiting request only to a committed entry, so the thread then sends itself marker requests until the commit of one fetches nothing |
+| A `RELEASE` precedes the next request of its thread | A request that follows a `FLUSH` without its `RELEASE` waits until all threads have drained their queues. So does the confirmation of a lock |
+| Each signal gives an `INTERRUPT` | None is sent before the delivery. After any signal the thread waits uninterruptibly, so the mount reads its state from `/proc` for 3 s |
+
+Another process's request can still overtake a `RELEASE`. Locks do not depend on that order, but the end of a fence for a lost
+lock does, so such an `open` may get one more `EIO`. A thread that waits for a page fault on a caller's path stalls its CPU's queue.
+
+## Failures
+
+- The first marker was `FUSE_NOTIFY_RETRIEVE` on the root. Linux 7.3 refuses that for a directory. It is now an asynchronous `getxattr`.
+- `IORING_SQ_TASKRUN` can stay set without any work, so a loop on it never ended.
+- A ring with `IORING_SETUP_DEFER_TASKRUN` did not wake `epoll_wait` for a new request. A registered eventfd does.
+
+## Results
+
+See the table in [reply-table.md](reply-table.md#results). The guess was that the main job would gain a third or more, as a null
+file system gains 2.3 times. It gained little: each request that the event loop handles still crosses cores twice, and one that
+follows a commit of the loop crosses once more. So the transport stays off by default, also until it has had an independent fault test.
