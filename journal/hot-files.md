@@ -67,3 +67,17 @@ The commit "Copy large ranges of the reclaimable cache on workers" moved that co
 
 A warm import of pandas and SciPy sends 96,000 requests for 1,500 files, and 88,000 of them are `GETATTR` and `LOOKUP`. At the 10 us of an empty file system on `/dev/fuse`, they alone
 take as long as the import does on a local disk. Opens, reads and listings together took 0.13 s in their handlers, so listings are not cached.
+
+## Against 0.2.0
+
+Three alternating runs of `bench/tools/time_jobs.py` at commit `5fa20a82`, on a 32-vCPU Xeon at a load average of 35. The goals were 1.2 times the local disk for the first two rows
+and half the time for the third, and all three are missed.
+
+| Seconds | Local disk | 0.2.0 | Now |
+| --- | --- | --- | --- |
+| Six processes read 512 MiB in calls of 128 KiB | 0.10; 0.08; 0.09 | 0.99; 0.63; 1.00 | 0.46; 0.40; 0.41 |
+| Six processes copy a mapping of it | 0.08; 0.08; 0.08 | 0.62; 0.62; 0.72 | 0.17; 0.22; 0.18 |
+| One reads 32 MiB in calls of 4 KiB | 0.01; 0.01; 0.01 | 0.20; 0.18; 0.18 | 0.17; 0.16; 0.15 |
+
+A call of 128 KiB takes about 22 us on the local disk here, and a request's two context switches alone take 10 to 20. Calls of 4 KiB took 0.09 to 0.12 s in three later runs, where
+the table answered 92% of them and the kernel had 63% of the mount's samples.
