@@ -110,7 +110,8 @@ Task<Result<pb::ReadDirectoryResponse>> NamespaceService::ReadDirectory(
 
 Task<Result<pb::EntryResponse>> NamespaceService::Create(CallContext& call,
                                                          pb::CreateRequest& request) {
-  Coordinator coordinator = BeginOperation(call, request.parent(), request.name());
+  Coordinator coordinator =
+      BeginOperation(call, request.parent(), request.name(), S_ISDIR(request.mode()));
   std::optional<ShardId> directory_shard;  // Every run of the body must plan the same steps.
   const auto choose_shard = [&](uint32_t depth) {
     if (!directory_shard) directory_shard = placement_.ChooseShard(depth);
@@ -162,7 +163,8 @@ Task<Result<pb::EntryResponse>> NamespaceService::Link(CallContext& call,
 
 Task<Result<pb::EmptyResponse>> NamespaceService::Remove(CallContext& call,
                                                          pb::RemoveRequest& request) {
-  Coordinator coordinator = BeginOperation(call, request.parent(), request.name());
+  Coordinator coordinator =
+      BeginOperation(call, request.parent(), request.name(), request.is_directory());
   const auto planner = [&](OperationPlan& plan) { return PlanRemove(plan, request); };
   const auto body = [&](Transaction& transaction, RequestContext& context,
                         pb::EmptyResponse& response) -> Status {
@@ -252,8 +254,8 @@ Status NamespaceService::CreateRootIfAbsent(Transaction& transaction) {
 }
 
 Coordinator NamespaceService::BeginOperation(const CallContext& call, uint64_t parent,
-                                             std::string_view name) {
-  split_policy_.CountRequest(call.instance_id, parent, name, /*is_change=*/true);
+                                             std::string_view name, bool is_subdirectory) {
+  split_policy_.CountRequest(call.instance_id, parent, name, /*is_file_change=*/!is_subdirectory);
   return {context_, inodes_, steps_, decisions_};
 }
 

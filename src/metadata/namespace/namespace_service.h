@@ -43,7 +43,8 @@ class NamespaceService {
   Task<Result<pb::EmptyResponse>> SetXattr(CallContext& call, pb::SetXattrRequest& request);
 
   Status CreateRootIfAbsent(Transaction& transaction);
-  Coordinator BeginOperation(const CallContext& call, uint64_t parent, std::string_view name);
+  Coordinator BeginOperation(const CallContext& call, uint64_t parent, std::string_view name,
+                             bool is_subdirectory = false);
 
   const ShardContext& context_;
   InodeTable& inodes_;

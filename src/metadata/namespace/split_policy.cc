@@ -43,12 +43,12 @@ bool HoldsKey(const pb::StoredInode& partition, uint64_t key) {
 }  // namespace
 
 void SplitPolicy::CountRequest(InstanceId client_id, uint64_t partition, std::string_view name,
-                               bool is_change) {
+                               bool is_file_change) {
   placement_.CountRequest();
   if ((++request_count_ & (sample_stride_ - 1)) != 0 || context_.map().shard_count() == 1) return;
   samples_.push_back({client_id, InodeId{partition},
                       name.empty() ? std::nullopt : std::optional(ComputeRoutingKey(name)),
-                      is_change});
+                      is_file_change});
   if (samples_.size() == kMaxSampleCount) {
     for (size_t index = 0; index < kMaxSampleCount / 2; ++index)
       samples_[index] = samples_[(2 * index) + 1];
@@ -101,7 +101,7 @@ bool SplitPolicy::HasClients(std::span<const Sample> samples, size_t min_client_
 
 Task<bool> SplitPolicy::IsOverloading(std::span<const Sample> samples, double requests_per_second) {
   const DirectorySplitOptions& options = context_.split_options;
-  const bool has_changes = std::ranges::any_of(samples, &Sample::is_change);
+  const bool has_changes = std::ranges::any_of(samples, &Sample::is_file_change);
   if (requests_per_second < options.min_requests_per_second &&
       (!has_changes || requests_per_second < options.min_shared_requests_per_second)) {
     co_return false;
@@ -120,7 +120,7 @@ bool SplitPolicy::ExtendOverload(Overload& overload, std::span<const Sample> sam
   const bool is_high = requests_per_second >= context_.split_options.min_requests_per_second;
   overload.high_rate_count = is_high ? overload.high_rate_count + 1 : 0;
   for (const Sample& sample : samples) {
-    if (sample.is_change && overload.writer_ids.size() < kMinWriterCount)
+    if (sample.is_file_change && overload.writer_ids.size() < kMinWriterCount)
       overload.writer_ids.insert(sample.client_id);
   }
   return overload.high_rate_count >= 2 ||

@@ -20,16 +20,17 @@ class SplitPolicy {
       : context_(context), inodes_(inodes), placement_(placement), splitter_(splitter) {}
 
   // Counts a request toward the load of `partition` and of this shard. An empty `name` stands for
-  // one block of a listing.
+  // one block of a listing. mkdir and rmdir are no file changes: in a split directory, each stat
+  // may delay them, so they must not cause an early split.
   void CountRequest(InstanceId client_id, uint64_t partition, std::string_view name,
-                    bool is_change = false);
+                    bool is_file_change = false);
 
  private:
   struct Sample {
     InstanceId client_id;
     InodeId partition;
     std::optional<uint64_t> routing_key;
-    bool is_change;
+    bool is_file_change;
   };
 
   // Consecutive windows in which a partition had too much of the cluster's load.

@@ -361,8 +361,8 @@ TEST(DirectorySplitTest, LoadSplitsADirectoryOnlyAsFarAsThatHelps) {
 }
 
 // Returns the number of splits after 4 s with about 500 requests/s, a quarter of the threshold for
-// few clients.
-uint64_t CountSplitsUnderModerateLoad(size_t client_count, bool is_change) {
+// few clients. Each creates a name with `file_type`, or looks one up if that is 0.
+uint64_t CountSplitsUnderModerateLoad(size_t client_count, uint32_t file_type) {
   NamespaceFixture fixture({.shard_count = 8, .metadata_server_count = 8}, {}, /*seed=*/1,
                            client_count);
   Simulator& simulator = fixture.simulator();
@@ -371,8 +371,8 @@ uint64_t CountSplitsUnderModerateLoad(size_t client_count, bool is_change) {
   const auto send_request = [&](int index) -> Task<> {
     Client& client = fixture.DrawClient();
     const std::string name = std::to_string(index);
-    if (is_change) {
-      EXPECT_OK(co_await client.MakeNode({}, directory, name, S_IFREG));
+    if (file_type != 0) {
+      EXPECT_OK(co_await client.MakeNode({}, directory, name, file_type));
     } else {
       EXPECT_ERROR(co_await client.Lookup({}, directory, name), ErrorCode::kNotFound);
     }
@@ -387,10 +387,11 @@ uint64_t CountSplitsUnderModerateLoad(size_t client_count, bool is_change) {
 }
 
 TEST(DirectorySplitTest, OnlyManyWritersSplitADirectoryBeforeItIsBusy) {
-  EXPECT_THAT(CountSplitsUnderModerateLoad(/*client_count=*/48, /*is_change=*/true),
+  EXPECT_THAT(CountSplitsUnderModerateLoad(/*client_count=*/48, S_IFREG),
               testing::AllOf(testing::Ge(2), testing::Le(4)));
-  EXPECT_EQ(CountSplitsUnderModerateLoad(/*client_count=*/16, /*is_change=*/true), 0);
-  EXPECT_EQ(CountSplitsUnderModerateLoad(/*client_count=*/48, /*is_change=*/false), 0);
+  EXPECT_EQ(CountSplitsUnderModerateLoad(/*client_count=*/16, S_IFREG), 0);
+  EXPECT_EQ(CountSplitsUnderModerateLoad(/*client_count=*/48, /*file_type=*/0), 0);
+  EXPECT_EQ(CountSplitsUnderModerateLoad(/*client_count=*/48, S_IFDIR), 0);
 }
 
 TEST(DirectorySplitTest, RenamesOfSubdirectoriesNeverChangeTheLinkCount) {
