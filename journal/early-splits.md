@@ -13,7 +13,7 @@ The likely cause is that a split revokes the grants on the names that it moves, 
 | A threshold of 200 requests/s for all | Four clients of a parallel build would split their directory for good, and lose `COMPLETE` grants. A directory that is only read would split too. Not built |
 | Remember hot directories | Partitions never merge, so an old directory already does. A new one could inherit from its siblings, but nothing says that it will be used like them. Not built |
 | Split into many partitions at once | It changes the stored split and its feed records. Not built |
-| **200 requests/s once 32 clients have changed it; one window instead of two at 2,000** | More partitions for each listing and `stat` |
+| **200 requests/s once 32 clients have changed files in it; one window instead of two at 2,000** | More partitions for each listing and `stat` |
 
 The number of writers tells a job that spans the lab from a user's script. The lab's average rate then splits the shared directory during the day. For the same reason, a shard with many clients now places new
 directories elsewhere from 200 requests/s on, and a lone client keeps its cheap local `mkdir`.
@@ -34,6 +34,12 @@ The first run of the older build fell behind; it is left out of the last three r
 
 So the balance costs 8% more requests at this rate: two-phase commits, load samples and `GetInode` calls to partitions. Above 500 requests/s per shard, both builds place directories alike.
 The two rules were not run alone. The splits take 15 s here, because few writers arrive in a window, and one window below 200 requests/s restarts their count.
+
+At the design size, 14 of the shared directory's 17 splits came within the first 10 s of a saturated run. In seconds 0 to 5, 5 to 10 and 10 to 15, the busiest shard had 2.8, 1.7 and 1.2 times the median's requests.
+The earlier step had 4.1, 4.0 and 1.9, but it was an open loop. Two things went wrong there:
+
+- The first version counted `mkdir` and `rmdir` as changes, and so split the most popular parents, whose removals then stalled (`where-the-time-goes.md`). Only changes of files count now.
+- After the failovers of that run, the shared directory split 9 more times, probably because stalled shards lowered the mean load. Partitions never merge, so each listing keeps those calls.
 
 ## Fewer new connections
 

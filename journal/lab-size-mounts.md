@@ -3,7 +3,7 @@
 ## Method
 
 A figure now counts only with default settings, every machine that was started, nothing placed by hand, and one
-mount process per client. docs/sizing.md has the results. Each step below is one run, because a minute at the design
+mount process per client. `earlier-scale-runs.md` has the results. Each step below is one run, because a minute at the design
 size costs 13 core-hours. So no change here was timed alone or alternately.
 
 ## An eighth of the size predicted too little

@@ -1,6 +1,6 @@
 # Restores, checkpoints and stalls of a large shard
 
-docs/sizing.md has the figures. Each is from one run. The question was whether two documented limits
+`earlier-scale-runs.md` has the figures. Each is from one run. The question was whether two documented limits
 are bounded and harmless at 94 million files: the upload of the whole shard after a takeover, and the
 stall during a long outage of the map service.
 

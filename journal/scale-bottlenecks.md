@@ -1,6 +1,6 @@
 # Bottlenecks at 4,000 clients, 32 metadata servers and 600 storage nodes
 
-docs/sizing.md has the current figures and describes the machines. Unless a count is given, a figure
+`earlier-scale-runs.md` has the current figures and describes the machines. Unless a count is given, a figure
 here is from one run.
 
 ## How the scenarios run

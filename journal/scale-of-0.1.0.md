@@ -4,7 +4,7 @@ These figures do not count under the present method (`lab-size-mounts.md`). Slow
 switched off, one directory was placed by hand, and the library clients shared connections.
 
 The full layout had 76 machines for storage (4 vCPUs), 32 for metadata (3 vCPUs, two with 6), 50 or 56 for clients
-(4 vCPUs, two with 8), and 2 for etcd and the map. Their hosts withheld up to 34% of their CPU time. docs/sizing.md
+(4 vCPUs, two with 8), and 2 for etcd and the map. Their hosts withheld up to 34% of their CPU time. `earlier-scale-runs.md`
 describes the large layout. The growth runs used `main-job --clients N --mounts 0 --warmup 30 --seconds 30
 --bench-options='--concurrency 64 --no-shared-directory'`.
 

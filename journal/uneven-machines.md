@@ -3,7 +3,7 @@
 ## Problem
 
 At 20,000 files/s the p99 was 102 to 128 ms, a few client hosts stalled for 10 to 38 s, and 50,000 had not been run.
-Both targets are still missed; docs/sizing.md has the figures. Starting 800 vCPUs costs 55 core-hours, so each large run
+Both targets are still missed; `earlier-scale-runs.md` has the figures. Starting 800 vCPUs costs 55 core-hours, so each large run
 below is single, and the changes were not timed alone.
 
 ## Why some hosts are slow

@@ -214,3 +214,45 @@ Machines were busy, and the tail is the busiest of them, so each needs less to d
 3. **Journal batches** take 10 ms, where a round trip and a sync take 3.4. Name changes are 48% of the tasks' time.
 4. **Disk writes:** 50 per file for 9 commits.
 5. **The shared directory's listing** is the slowest call, and the first to collapse.
+
+## Full size again, d1b69087
+
+This build answers cached calls from a table, has cheaper frames, and splits earlier. It ran on other machines of the same sizes, with five failure domains. Each column is one saturated run of 20 s, with 20 tasks per host.
+
+| | e19df872 | d1b69087 |
+| --- | --- | --- |
+| Files/s; times the limit of 71,000 | 14,876; 4.8 | **19,256**; 3.7 |
+| Create to close: p50, p99 (ms) | 33, 133 | 29, 144 |
+| Steal of client hosts: median, most | 8%, 58% | 7%, 65% |
+| Verified after the last start: 50%, 90% and the last of the hosts (s) | 1.0, 1.7, 3.0 | 1.7, 3.6, 4.3 |
+| CPU ms per file: mount, its caller, shard, storage node | 10.6, 2.7, 1.2, 2.8 | 6.5, 2.0, 0.8, 2.3 |
+| The tunnel and kernel threads of all hosts | 11.5 | 9.8 |
+| Client hosts: busy, idle, steal | 68%, 19%, 13% | 61%, 26%, 13% |
+| Storage hosts: busy, disk pending, idle, steal | 37%, 3%, 49%, 11% | 41%, 3%, 46%, 11% |
+| Metadata hosts: busy, idle, steal | 42%, 47%, 11% | 40%, 47%, 12% |
+| Sending, as a share of client, storage and metadata cores | 13%, 14%, 20%, without virtual sockets | 17%, 18%, 24% |
+| Tasks' time: name changes, `write`, `stat` | 50%, 14%, 22% | 60%, 15%, 11% |
+| `stat`; `create`; `write`: p50 (ms) | 2.2; 18.5; 7.6 | 0.4; 16.2; 6.5 |
+| A journal batch: mean (ms) | 12.1 | 11.7 |
+| Packets; disk writes per file | 56; 41 | 51; 39 |
+
+The last hosts again had 47 to 65% steal time. Client hosts are now a quarter idle, so 20 tasks no longer saturate them: **tasks mostly wait for journal batches,** which did not get faster.
+A change waits for the batch in progress and then for its own, which waits for the slowest of three hosts. The slowest client hosts still manage only 52 to 90 files/s, against a fair share of 208 at the target.
+
+### Failures under load
+
+12,000 files/s were offered, or 62% of the saturated rate, because the slowest hosts already fell behind. Hosts were cut off 20 s apart, and each cut took 1 to 2 s to apply.
+
+| Lost | A host's longest call on a file: median, 90% of hosts (s) | Target | The median host's p99 in intervals of 2 s |
+| --- | --- | --- | --- |
+| A host with 8 storage nodes | None among its 100 slowest calls | 3 s | 66 to 101 ms, as before |
+| A metadata host | **4.2,** 4.7 | 3 s | Up to 220 ms, and below 100 after 16 s |
+| The rest of that failure domain: 14 storage hosts, 6 metadata hosts, two etcd members and a map server | **6.8,** 7.6; listings 7.9, 8.9 | 5 s | Up to 715 ms, and about 105 after 15 s |
+
+No call failed on the 95 client hosts that reported, and the promise checker found no violation in 43,726 calls. The run was ended before the last host, which had 60% steal time in the previous run, had deleted its files.
+So there is no merged report, and the consumers' final checks did not run. After the domain's loss, detection took up to 2.2 s, and the four takeovers whose logs were kept 1.4 to 4.3 s. A successor waits for 4,000 sessions, and that part was not profiled.
+Two shards also moved without a fault, one because its server lost packets and one because it was slow.
+
+**A slow client stalled everyone's `rmdir`.** Throughout that run, `rmdir` and `mkdir` in the two most popular parents stalled on most hosts at once, for 1.5 to 3.5 s every few seconds. The first guess, a lock held during a revocation,
+failed to reproduce with a paused mount. The likely cause is that the early split had split those parents: a `stat` of a split directory delays removals of subdirectories for about three of its passes, and a slow client's passes are long.
+`mkdir` and `rmdir` no longer count toward an early split. That was not run at full size, and a directory that splits for another reason still has this weakness.
