@@ -70,3 +70,28 @@ So polling trades the target for CPU time against the rate: on tmpfs, servers an
 | Nice -15; a time slice of 0.1 ms, for all event loops | 3,363; 3,353 | 3,430 |
 
 Eight identical variants gave 3,149 to 3,680 files/s, so differences under a tenth are noise.
+
+## Only for a latency-bound caller
+
+With the rule above, the saturated main job cost 13 to 16 ms per file on an idle EPYC machine. At 1,300 files/s that is 18 cores: one for each
+server and mount, whatever its work. The same job cost 7.2 ms on a machine that was too busy for polling.
+
+A server cannot tell the callers apart. On a fast disk, a node under the main job has fewer than two appends in progress, as under one
+sequential writer. A client can, so it now polls only with at most two operations in progress, and marks its requests meanwhile. Servers poll
+only for marked requests. A shard passes the mark on to its journal's nodes; a node does not, or servers could keep each other polling.
+The mark uses the header's error code, which requests left at 0 and 0.2.0 ignores. So a client of 0.2.0 no longer makes a server poll.
+
+The variants alternated in random order on one cluster, two or three times for 0.55 s in each of three runs, on an idle 32-vCPU EPYC machine with
+Linux 6.18, on disk. Commit e19df872 has the old rule; here it was emulated by counting every request. CPU time is that of servers and mounts.
+
+| Rule | Appends/s | CPU per append, ms | Shared directory, files/s | CPU per file, ms |
+| --- | --- | --- | --- | --- |
+| Any dense requests | 1,020; 1,344; 1,628 | 2.9; 2.9; 2.5 | 1,256; 1,325; 1,405 | 7.9; 7.8; 8.9 |
+| **Marked requests, two operations** | 1,294; 1,638; 1,541 | 3.3; 2.6; 2.8 | 1,091; 1,178; 1,168 | 4.7; 4.3; 4.2 |
+| The same, four operations | | | 1,093; 1,144; 1,057 | 4.8; 4.4; 4.7 |
+| Never | 997; 1,140; 1,080 | 1.1; 0.9; 1.0 | 1,101; 1,126; 1,146 | 4.6; 4.4; 4.4 |
+
+One writer keeps its gain. The shared directory, with eight threads on each of eight mounts, loses 12% of its rate and saves 45% of its CPU time.
+The guess that a limit of four would keep it polling was wrong: its mounts did not poll under the old rule either, only its servers.
+
+In those runs a server still needed 100 ms of marked requests. That was removed, because `tar` spreads its requests over all servers.
