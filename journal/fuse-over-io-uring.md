@@ -19,6 +19,9 @@ libfuse 3.14 lacks the transport, so `RingThread` and `RingReader` implement it,
 Another process's request can still overtake a `RELEASE`. Locks do not depend on that order, but the end of a fence for a lost
 lock does, so such an `open` may get one more `EIO`. A thread that waits for a page fault on a caller's path stalls its CPU's queue.
 
+When the mount is killed, the kernel ends a request that it has not yet copied with `ECANCELED`. The promise checker does not
+expect that error, so `test_client_killed_with_two_storage_nodes_erased` can fail on this transport.
+
 ## Failures
 
 - The first marker was `FUSE_NOTIFY_RETRIEVE` on the root. Linux 7.3 refuses that for a directory. It is now an asynchronous `getxattr`.

@@ -74,6 +74,16 @@ one build, with parts turned off. A run with over 5% of steal time has an asteri
 
 The table answers 130 of a file's 162 requests. A receiver thread spends a twentieth of its time in the table, and most in the kernel.
 
+On a Xeon machine that other work overloaded, in three alternating runs against the build before the table:
+
+| Warm job | Local disk | Before | The table | Over io_uring |
+| --- | --- | --- | --- | --- |
+| `ls -lR` of 2,000 files, s | | 0.64; 0.76; 0.77 | 0.54; 0.39; 0.40 | 0.47; 0.49; 0.47 |
+| Import of pandas and SciPy, s | 3.0; 3.1; 3.5 | 6.7; 7.0; 6.6 | 4.4; 5.0; 4.9 | 5.3; 5.1; 5.0 |
+| `stat`/s of four components by 32 processes, one run: root; another user | | 7,000; 5,100 | 20,800; 12,500 | 44,300; 40,000 |
+
+The listing sends 45,000 requests and the import 110,000, so their number is now the limit.
+
 ## Cached directory entries
 
 The last row bounds their gain at about a tenth of the rate and a seventh of the CPU time. They were not built, because each way
