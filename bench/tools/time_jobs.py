@@ -9,6 +9,7 @@ micromamba and access to conda-forge.
 import argparse
 import os
 import shutil
+import signal
 import subprocess
 import sys
 import tempfile
@@ -138,6 +139,7 @@ def main() -> None:
     input_directory = directory / "inputs"
     input_directory.mkdir(parents=True, exist_ok=True)
     prepare_inputs(jobs, input_directory)
+    signal.signal(signal.SIGTERM, signal.default_int_handler)  # So that the clusters are stopped.
     with ExitStack() as cleanup:
         file_systems = [FileSystem("Local disk", directory, directory), *options.mounts]
         for program in options.program or ([] if options.mounts else [DEFAULT_PROGRAM]):
