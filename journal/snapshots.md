@@ -1,0 +1,65 @@
+# Snapshots on the shards
+
+## Problem
+
+After `rm -rf` on a project, nothing could bring it back. A snapshot had to be one instant of all shards and all open
+writers, change no program's behavior, and cost nothing while none exists. docs/snapshot-protocol.md has the result.
+The cut and the undo rows were first checked as Spin models. Options without figures were only reasoned about.
+
+## Where the old values are kept
+
+| Option | Why not, or its result |
+| --- | --- |
+| A RocksDB checkpoint for each snapshot | The journal and the shard's checkpoints would have to carry each one, and 2,000 would pin their files |
+| A version in every key | Every read and every listing would pay, also without snapshots, and all stored data would need a conversion |
+| **Undo rows, written by a wrapper around `Transaction`** | No service knows of them. Without a cut, a body runs unwrapped: 9 of 7,670 samples of the shards' CPU in the main job (0.12%) |
+
+The first design found a key's undo row by a scan, which always waits for the disk after a cache miss. Each undo row
+already has a list row for its deletion, under the newest snapshot that reads it. A point read of that row gives the same
+answer, and the list of a new cut is known to be empty.
+
+A first draft searched the lists from the oldest snapshot on. That is wrong for removing an absence marker: a deleted,
+unpurged snapshot can have a later row, which the earlier snapshot would then read. The search now finds the last row.
+
+A count of retaining snapshots in each segment's row was dropped for one snapshot id. A deletion passes the segment down
+through all earlier snapshots anyway, and the id needs no read when a clone refers to the segment again.
+
+A listing merges live and undo rows. In one transaction, an old snapshot of a directory that has since grown would pin all
+later rows in the cache. A request therefore keeps its scan's progress and yields every 4,096 rows. The time is still
+proportional to the skipped rows, and a retry of the request starts again.
+
+## The cut
+
+Three things differ from the model.
+
+- **Round 1 names the shard's writer.** A successor that knows no rounds tells a committing client that the mode has ended. If
+  a retry of round 1 then reached that successor, its check could overtake that response.
+- **A participant delays a prepare during a freeze instead of refusing it,** and the coordinator only forgets its pending
+  transactions. Participants ask for the outcome every 2 ms. No waiting request has to be cancelled.
+- **The client hides a write until its commit.** Otherwise a second process on that client could read it and act on
+  another shard, and the snapshot would have the effect without its cause.
+
+Round 1 first started all of a client's commits at once. The freeze was not the long pause; the shards' queues were.
+With 30,000 open files in 10 clients, 4 shards on tmpfs, and a busy host, two runs of five snapshots each:
+
+| Commits in flight for each client and shard | Creation, median | Other clients' renames during it, p99 |
+| --- | --- | --- |
+| All | 238 and 303 ms | 123 and 119 ms |
+| 64 | 275 and 234 ms | 22 and 16 ms |
+
+The cost is that one client with 30,000 files on one shard needs 470 commit latencies. It was not measured.
+
+After a failed attempt, the next waits until all shards have confirmed its deletion. Otherwise one unavailable shard would
+put all clients into synchronous commits again and again, and the failed attempts would use up the 2,047 slots.
+
+## What failed in the tests
+
+- A read during a freeze took 1 s in a test. It needed the deferred close of another client's stream, which is a change.
+- The first refusals of removals on full nodes ended by themselves, because the shard compacts its journal.
+- After all files and snapshots were deleted from six nodes of 16 MiB, one stayed full, although no pool did. The metadata pool
+  kept 6.3 MB for ten minutes and `fsck` found no undo row. The likely cause is that a checkpoint has deleted rows until the
+  database compacts them, which nothing requests.
+- One of 970 simulated seeds failed the check of barriers. A replaced server had resumed, and had run a request between
+  receiving the map and its deactivation. It never sends that grant, so the check now ignores it.
+- Removing the shard's `EIO` for a lost cut failed no test at first, because the client reports an entry without an inode in the same way.
+  The test now also enters `.snapshots` in a directory of that shard. All 22 defects of `scripts/check-defects.sh` for snapshots are detected.
