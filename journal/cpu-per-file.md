@@ -3,7 +3,7 @@
 ## Problem
 
 A file of the saturated main job cost servers and mounts 13 to 16 ms of CPU time on an idle 32-vCPU EPYC machine, against 4.2 to 4.9 at
-7726553. [Polling](polling.md) was about half of that. This entry is about the rest; [the reply table](reply-table.md) and
+7726553. [Polling](polling.md) was probably about half of that. This entry is about the rest; [the reply table](reply-table.md) and
 [the cipher](encryption-in-transit.md) have their own.
 
 The figures are from a 32-vCPU Xeon machine with a load average of 50 to 150 from other work, which kept polling off and raised
@@ -62,3 +62,7 @@ of 20 executables would pay the longer link. Protobuf's library is 2% and the cl
 
 At d0b08c5c, saturated on disk, a file cost 4.3 ms: 2.8 in the mounts, 0.9 in the storage nodes and 0.45 in the shards. The kernel has 47%,
 of which wake-ups and context switches are a third. No function of ours has more than 1%.
+
+With 500 mounts, 32 shards and 60 nodes at 1,000 files/s on tmpfs, one run each gave 8.2 ms at 1ec7ed82 and 8.4 at 0b0c266, which could not poll
+on that machine either. The mounts fell from 4.0 to 3.3 ms, and the servers rose from 4.2 to 4.5. The target of 4 ms is missed: a file still
+blocks a thread 240 times, and the servers' code takes three times as long after each sleep as under saturation.

@@ -95,3 +95,5 @@ One writer keeps its gain. The shared directory, with eight threads on each of e
 The guess that a limit of four would keep it polling was wrong: its mounts did not poll under the old rule either, only its servers.
 
 In those runs a server still needed 100 ms of marked requests. That was removed, because `tar` spreads its requests over all servers.
+
+The main job's rate under the two rules was not compared. By the runs of the previous section, polling can be worth up to a third of it.
