@@ -77,7 +77,7 @@ void ReadTable::Publish(const Read& read, const FileState& state, TimePoint time
   file.state = state;
   handle.open_flags = read.open_flags;
   handle.expiry = time_limit;
-  may_have_valid_file_ = true;
+  may_have_enabled_handle_ = true;
 }
 
 void ReadTable::AddRange(File& file, CachedRange range) {
@@ -109,9 +109,9 @@ void ReadTable::Suspend(InodeId inode) {
 }
 
 void ReadTable::SuspendAll() {
-  if (!std::exchange(may_have_valid_file_, false)) return;
+  if (!std::exchange(may_have_enabled_handle_, false)) return;
   const absl::MutexLock lock(&mutex_);
-  for (auto& [inode, file] : files_) file.state.expiry = {};
+  for (auto& [id, handle] : handles_) handle.expiry = {};
 }
 
 ReadTable::Usage ReadTable::DisableHandle(FileHandle handle) {

@@ -57,6 +57,8 @@ class ReadTable {
   void Publish(const Read& read, const FileState& state, TimePoint time_limit,
                absl::FunctionRef<std::vector<CachedRange>()> list_ranges);
   void Suspend(InodeId inode);
+  // Ends the hits of each handle until its own next Publish. After an eviction, a new handle's
+  // Publish must not enable the older handles of its file, whose reads fail.
   void SuspendAll();
   // Ends the hits of `handle` until its next Publish, and returns those since the previous one.
   Usage DisableHandle(FileHandle handle);
@@ -89,7 +91,7 @@ class ReadTable {
   absl::node_hash_map<InodeId, File> files_;
   absl::node_hash_map<FileHandle, Handle> handles_;
   size_t range_count_ = 0;
-  bool may_have_valid_file_ = false;
+  bool may_have_enabled_handle_ = false;
 };
 
 }  // namespace epochfs::fuse

@@ -49,6 +49,16 @@ TEST_F(ReadTableTest, AnswersOnlyUntilTheLeaseEndsOrTheFileIsSuspended) {
   EXPECT_EQ(ReadRange(1, 2), std::nullopt);
 }
 
+TEST_F(ReadTableTest, HandleFromBeforeAnEvictionMissesAfterANewHandleHasRead) {
+  const auto owner = PublishRange(0, content_.size());
+  table_.SuspendAll();
+  const ReadTable::Read new_read{.handle = FileHandle{2}, .size = 1};
+  table_.RecordRead(new_read.handle, kInode);
+  table_.Publish(new_read, state_, TimePoint::max(), [] { return std::vector<CachedRange>(); });
+  EXPECT_TRUE(table_.FindData(new_read, {}, [](uint64_t) { return true; }));
+  EXPECT_EQ(ReadRange(0, 1), std::nullopt);
+}
+
 TEST_F(ReadTableTest, NewVersionDiscardsTheOldRanges) {
   const auto old_owner = PublishRange(0, content_.size());
   content_[0] = 'A';
