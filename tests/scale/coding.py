@@ -45,6 +45,10 @@ def wait_until_reported(cluster: Cluster, size: int) -> None:
     wait_until(lambda: get_pool_bytes(cluster, "used_bytes") >= size, "the usage is reported")
 
 
+def wait_until_released(cluster: Cluster, size: int) -> None:
+    wait_until(lambda: get_pool_bytes(cluster, "used_bytes") < size + MIB, "the replicas are gone")
+
+
 def format_space(cluster: Cluster, logical_bytes: int) -> str:
     """`node_ratio` also has the headers and index rows, and the other pools."""
     status = cluster.get_status()
@@ -75,7 +79,7 @@ def code_data(cluster: Cluster, coded_bytes: int) -> float:
     cluster.run("pool", "set-coding", "data", "--delay", 0)
     wait_until(lambda: get_pool_bytes(cluster, "coded_bytes") >= coded_bytes, "coding", TIMEOUT_S)
     duration_s = time.monotonic() - start_time
-    wait_until(lambda: get_pool_bytes(cluster, "used_bytes") < used_bytes + MIB, "the release")
+    wait_until_released(cluster, used_bytes)
     return duration_s
 
 
@@ -179,17 +183,21 @@ def run_file_sizes(options: argparse.Namespace) -> None:
 def run_main_job(options: argparse.Namespace) -> None:
     """Alternate periods in which a backlog of large files is coded with periods without coding."""
     bench = ("bench", "--rate", options.rate, "--warmup", 2, "--seconds", 5)
+    size = options.size_mib * MIB
     with start_cluster(options) as cluster:
-        write_streams(cluster, options.size_mib * MIB)
+        write_streams(cluster, size)
         cluster.run_json(*bench)  # It warms up the cluster.
         for _ in range(REPEAT_COUNT):
-            for setting in (["--off"], ["--delay", "0"]):
-                cluster.run("pool", "set-coding", "data", *setting)
-                start_time, coded_bytes = time.monotonic(), get_pool_bytes(cluster, "coded_bytes")
-                report = cluster.run_json(*bench)
-                coded_bytes = get_pool_bytes(cluster, "coded_bytes") - coded_bytes
-                rate = coded_bytes / MIB / (time.monotonic() - start_time)
-                print(f"main_job {setting[0]} p99_ms={report['p99_ms']:.1f} mib_per_s={rate:.0f}")
+            cluster.run("pool", "set-coding", "data", "--off")
+            wait_until_released(cluster, size)
+            plain_report = cluster.run_json(*bench)
+            start_time, coded_bytes = time.monotonic(), get_pool_bytes(cluster, "coded_bytes")
+            cluster.run("pool", "set-coding", "data", "--delay", 0)
+            report = cluster.run_json(*bench)
+            coded_bytes = get_pool_bytes(cluster, "coded_bytes") - coded_bytes
+            rate = coded_bytes / MIB / (time.monotonic() - start_time)
+            p99_ms = f"{plain_report['p99_ms']:.1f},{report['p99_ms']:.1f}"
+            print(f"main_job p99_ms_without_and_with_coding={p99_ms} coded_mib_per_s={rate:.0f}")
 
 
 def main() -> int:

@@ -148,8 +148,10 @@ Task<Status> StripeEncoder::EncodeRecords(const pb::EncodeSegmentRequest& reques
   header.set_source_segment_id(request.segment_id());
   header.set_source_length(request.length());
   header.mutable_checksums()->Assign(records.checksums.begin(), records.checksums.end());
+  // Members may share a host or a link, so a busy cluster gets no burst of all fragments.
+  const size_t concurrency = throttle_.IsNodeBusy() ? 1 : code.fragment_count();
   co_return co_await ForEachConcurrently(
-      records.fragments, code.fragment_count(), [&](const FragmentRange& fragment) {
+      records.fragments, concurrency, [&](const FragmentRange& fragment) {
         *append.mutable_grant() = request.grants(static_cast<int>(fragment.index));
         append.set_node_id(ToInteger(group.node_ids[fragment.index]));
         append.set_checksum(records.checksums[fragment.index]);

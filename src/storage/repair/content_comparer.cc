@@ -1,6 +1,5 @@
 #include "storage/repair/content_comparer.h"
 
-#include "runtime/for_each.h"
 #include "storage/repair/record_fetch.h"
 
 namespace epochfs {
@@ -37,16 +36,16 @@ Task<> ContentComparer::VerifyAndCompare(const Segment& segment) {
 
 Task<Status> ContentComparer::ConfirmContent(const Segment& segment, GroupMembers members) {
   const auto local = co_await store_.reader().VerifySegment(segment, segment.length());
-  co_return co_await ForEachConcurrently(
-      members, members.size(), [&](NodeId node_id) -> Task<Status> {
-        if (node_id == node_epoch_.node_id()) co_return {};
-        const Outcome outcome = co_await CompareWithNode(segment, local, node_id);
-        if (outcome == Outcome::kEqual || outcome == Outcome::kEqualPrefix) co_return {};
-        co_return MakeError(
-            outcome == Outcome::kDifferent ? ErrorCode::kCorrupt : ErrorCode::kUnavailable,
-            "node_id={} did not confirm the content of segment_id={}", node_id,
-            segment.key().segment_id);
-      });
+  for (const NodeId node_id : members) {
+    if (node_id == node_epoch_.node_id()) continue;
+    const Outcome outcome = co_await CompareWithNode(segment, local, node_id);
+    if (outcome == Outcome::kEqual || outcome == Outcome::kEqualPrefix) continue;
+    co_return MakeError(
+        outcome == Outcome::kDifferent ? ErrorCode::kCorrupt : ErrorCode::kUnavailable,
+        "node_id={} did not confirm the content of segment_id={}", node_id,
+        segment.key().segment_id);
+  }
+  co_return {};
 }
 
 Task<ContentComparer::Outcome> ContentComparer::CompareWithNode(
