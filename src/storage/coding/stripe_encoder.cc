@@ -17,6 +17,7 @@ constexpr Duration kMapTimeout = 4s;
 constexpr Duration kAppendTimeout = 15s;
 // Each source byte is read four times and written at least 1.25 times. While clients write to it, a
 // node encodes 4 MiB a second, or 32 MiB if some node is nearly full.
+constexpr Duration kBusyDuration = 5s;  // A pause of one node says little about the other members.
 constexpr Duration kBusyTimePerByte = 240ns;
 constexpr Duration kUrgentBusyTimePerByte = 30ns;
 constexpr Duration kMaxQueueDuration =
@@ -95,7 +96,7 @@ Task<Status> StripeEncoder::PauseWhileBusy(uint64_t length) {
   if (runtime.GetTime() >= deadline)
     co_return MakeError(ErrorCode::kUnavailable, "node_id={} has too many segments to encode",
                         node_epoch_.node_id());
-  if (!throttle_.IsNodeBusy()) co_return {};
+  if (!throttle_.HasClientWriteWithin(kBusyDuration)) co_return {};
   const bool is_urgent = node_epoch_.map().pool(PoolId::kData).coding().is_urgent();
   co_await runtime.Sleep(static_cast<int64_t>(length) *
                          (is_urgent ? kUrgentBusyTimePerByte : kBusyTimePerByte));
@@ -149,7 +150,8 @@ Task<Status> StripeEncoder::EncodeRecords(const pb::EncodeSegmentRequest& reques
   header.set_source_length(request.length());
   header.mutable_checksums()->Assign(records.checksums.begin(), records.checksums.end());
   // Members may share a host or a link, so a busy cluster gets no burst of all fragments.
-  const size_t concurrency = throttle_.IsNodeBusy() ? 1 : code.fragment_count();
+  const size_t concurrency =
+      throttle_.HasClientWriteWithin(kBusyDuration) ? 1 : code.fragment_count();
   co_return co_await ForEachConcurrently(
       records.fragments, concurrency, [&](const FragmentRange& fragment) {
         *append.mutable_grant() = request.grants(static_cast<int>(fragment.index));

@@ -12,14 +12,16 @@ class RepairThrottle {
  public:
   explicit RepairThrottle(Runtime& runtime) : runtime_(runtime) {}
 
-  void RecordClientWrite() { busy_end_time_ = runtime_.GetTime() + kBusyDuration; }
+  void RecordClientWrite() { last_write_time_ = runtime_.GetTime(); }
 
-  bool IsNodeBusy() const { return runtime_.GetTime() < busy_end_time_; }
+  bool HasClientWriteWithin(Duration duration) const {
+    return runtime_.GetTime() - duration < last_write_time_;
+  }
 
   // Returns, in the order of the calls, when a segment of `length` bytes may be copied.
   Task<> WaitForBudget(uint64_t length) {
     const Semaphore::Permit permit = co_await mutex_.Acquire();
-    if (!IsNodeBusy()) co_return;
+    if (!HasClientWriteWithin(kBusyDuration)) co_return;
     runtime_.ReachTracePoint("storage.repair_throttled");
     co_await runtime_.Sleep(static_cast<int64_t>(std::max(length, kMinChargedBytes)) *
                             kTimePerByte);
@@ -31,7 +33,7 @@ class RepairThrottle {
   static constexpr uint64_t kMinChargedBytes = 32 * kKiB;
 
   Runtime& runtime_;
-  TimePoint busy_end_time_ = TimePoint::min();
+  TimePoint last_write_time_ = TimePoint::min();
   Semaphore mutex_{1};
 };
 
