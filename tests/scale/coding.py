@@ -148,7 +148,8 @@ def run_large_files(options: argparse.Namespace) -> None:
         rate = size / MIB / code_data(cluster, size)
         print(f"encoding mib_per_s={rate:.0f}", format_space(cluster, size))
         print("coded", *(measure_reads(cluster, names, n) for n in (1, STREAM_COUNT)))
-        node = cluster.get_status()["nodes"][0]
+        node_name = cluster.run_json("info", names[0])["extents"][1]["nodes"][0]
+        node = next(row for row in cluster.get_status()["nodes"] if row["name"] == node_name)
         ranges = list_ranges_on_node(cluster, names, node["name"])
         direct_ms = measure_ranges(cluster, ranges)
         cluster.kill_nodes(node["name"])

@@ -51,6 +51,8 @@ TEST(StripeReadTest, SequentialReaderLocatesSegmentsAhead) {
     ASSERT_OK_AND_ASSIGN(const std::string data,
                          fixture.simulator().Run(ReadFile(client, file, offset, kMiB)));
     ASSERT_TRUE(data == fixture.files()[path].substr(offset, kMiB));
+    fixture.simulator().RunFor(
+        10ms);  // Otherwise the reader takes no time, and overtakes any request.
     // The readahead has reached the second segment while the first was still unknown.
     if (offset == 19 * kMiB)
       early_miss_count =
