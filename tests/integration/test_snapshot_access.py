@@ -176,6 +176,35 @@ def test_permissions_are_those_of_the_snapshot(project: Project) -> None:
         assert error_number == (None if is_readable else errno.EACCES)
 
 
+def test_directory_that_became_reachable_hides_its_earlier_content(project: Project) -> None:
+    for name in "kept", "moved":
+        (project.live / "home" / name).mkdir(parents=True)
+        (project.live / "home" / name / "file").write_text("secret")
+    (project.live / "home").chmod(0o700)
+    private_name = project.take_snapshot().name
+    subdirectory = f"{project.live.name}/home/kept"
+    mount = project.cluster.mount("--subdirectory", subdirectory)
+    (project.live / "home" / "moved").rename(project.live / "moved")
+    (project.live / "home").chmod(0o755)
+    public_name = project.take_snapshot().name
+    config_path = project.cluster.create_key("visitor")
+    subprocess.run(["chmod", "-R", "a+rX", config_path.parent], check=True)
+    for directory, (name, expected_errno) in itertools.product(
+        ["home/kept", "moved"], [(private_name, errno.EACCES), (public_name, None)]
+    ):
+        path = project.observed / directory / ".snapshots" / name / "file"
+        assert path.read_text() == "secret"  # The kernel then has the entries.
+        with act_as_user(ACL_USER_ID), epochfs.Client(config_path) as client:
+            assert get_errno(path.read_text) == expected_errno
+            open_file = partial(client.open_raw, project.get_library_path(path), os.O_RDONLY)
+            assert get_errno(open_file) == expected_errno
+
+    # The ancestors of a mount's root never restricted its users.
+    with act_as_user(ACL_USER_ID):
+        assert (mount / ".snapshots" / private_name / "file").read_text() == "secret"
+    mount.unmount()
+
+
 def test_changes_fail_with_erofs(project: Project) -> None:
     snapshot = project.take_snapshot()
     expected = describe_tree(snapshot)

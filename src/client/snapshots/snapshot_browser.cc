@@ -69,9 +69,11 @@ Task<Result<FoundNode>> SnapshotBrowser::FindList(InodeId directory) {
 }
 
 Task<Result<FoundNode>> SnapshotBrowser::Lookup(const Credentials& caller, Node parent,
-                                                std::string_view name) {
-  if (parent.is_list())
-    return state_->RunOnList(parent.inode, [=](SnapshotList& list) { return list.Lookup(name); });
+                                                std::string_view name, InodeId root) {
+  if (parent.is_list()) {
+    return state_->RunOnList(
+        parent.inode, [=, &caller](SnapshotList& list) { return list.Lookup(caller, name, root); });
+  }
   return state_->RunOnSnapshot(parent, caller.uid(), [=, &caller](SnapshotNamespace& snapshot) {
     return snapshot.Lookup(caller, parent, name);
   });

@@ -24,7 +24,10 @@ class SnapshotBrowser {
   // kNotFound for a directory that is in no snapshot, so that programs which copy a real
   // `.snapshots` into a new tree see no conflict. The root has a list from feature level 2 on.
   Task<Result<FoundNode>> FindList(InodeId directory);
-  Task<Result<FoundNode>> Lookup(const Credentials& caller, Node parent, std::string_view name);
+  // In a list, `caller` needs the search permission that its directory's path required in that
+  // snapshot, from `root` down. A later chmod or rename then exposes no earlier content.
+  Task<Result<FoundNode>> Lookup(const Credentials& caller, Node parent, std::string_view name,
+                                 InodeId root = kRootInodeId);
   Task<Result<pb::Attributes>> GetAttributes(Node node);
   // The inode ids of the result are only for st_ino.
   Task<Result<DirectoryPage>> ReadDirectory(const Credentials& caller, Node directory,

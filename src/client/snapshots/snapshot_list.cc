@@ -76,7 +76,8 @@ Task<Result<pb::Attributes>> SnapshotList::GetAttributes() {
   co_return attributes;
 }
 
-Task<Result<FoundNode>> SnapshotList::Lookup(std::string_view name) {
+Task<Result<FoundNode>> SnapshotList::Lookup(const Credentials& caller, std::string_view name,
+                                             InodeId root) {
   // The cached listing may lack the snapshot, or have an earlier one of that name.
   for (const bool is_cached : {true, false}) {
     SnapshotCatalog& catalog = cache_.catalog;
@@ -85,7 +86,10 @@ Task<Result<FoundNode>> SnapshotList::Lookup(std::string_view name) {
     const pb::Snapshot* snapshot = FindByName(*listing, name);
     if (snapshot == nullptr) continue;
     CO_ASSIGN_OR_RETURN(const bool has_owner, co_await HasOwner(*snapshot));
-    if (has_owner) co_return co_await OpenSnapshot(*snapshot).FindNode(owner_, owner_);
+    if (!has_owner) continue;
+    SnapshotNamespace view = OpenSnapshot(*snapshot);
+    CO_RETURN_IF_ERROR(co_await view.CheckAncestors(caller, owner_, root));
+    co_return co_await view.FindNode(owner_, owner_);
   }
   co_return MakeError(ErrorCode::kNotFound, "no snapshot name={:?} has directory={}", name, owner_);
 }

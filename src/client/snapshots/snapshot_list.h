@@ -17,7 +17,7 @@ class SnapshotList {
 
   Task<Result<FoundNode>> Find();
   Task<Result<pb::Attributes>> GetAttributes();
-  Task<Result<FoundNode>> Lookup(std::string_view name);
+  Task<Result<FoundNode>> Lookup(const Credentials& caller, std::string_view name, InodeId root);
   // The page has all remaining entries.
   Task<Result<DirectoryPage>> ReadDirectory(uint64_t cookie);
 

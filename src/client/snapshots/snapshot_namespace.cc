@@ -76,19 +76,36 @@ Task<Result<FoundNode>> SnapshotNamespace::FindNode(InodeId inode_id, InodeId li
 
 Task<Result<bool>> SnapshotNamespace::OpenDirectory(const Credentials& caller, Node directory,
                                                     uint32_t access_mask) {
-  CO_ASSIGN_OR_RETURN(State state, co_await GetState(directory.inode));
+  CO_ASSIGN_OR_RETURN(const State state, co_await GetState(directory.inode));
   if (!S_ISDIR(state->attributes().mode()))
     co_return MakeError(ErrorCode::kNotDirectory, "inode={} is not a directory", directory.inode);
   CO_RETURN_IF_ERROR(CheckAccess(caller, state->attributes(), access_mask));
   // A path reaches any other directory only through ancestors that show their entries.
   if (directory.inode != directory.list_owner)
     co_return !state->attributes().is_excluded_from_snapshots();
-  absl::flat_hash_set<uint64_t> visited_ids;  // The root is its own parent.
-  while (!state->attributes().is_excluded_from_snapshots()) {
-    if (!visited_ids.insert(state->attributes().inode()).second) co_return true;
-    CO_ASSIGN_OR_RETURN(state, co_await GetState(InodeId{state->attributes().parent()}));
+  CO_ASSIGN_OR_RETURN(const std::vector<State> path, co_await ListPath(directory.inode));
+  co_return std::ranges::none_of(
+      path, [](const State& entry) { return entry->attributes().is_excluded_from_snapshots(); });
+}
+
+Task<Result<std::vector<SnapshotNamespace::State>>> SnapshotNamespace::ListPath(InodeId directory,
+                                                                                InodeId root) {
+  std::vector<State> path;
+  absl::flat_hash_set<InodeId> visited_ids;  // The root of the file system is its own parent.
+  while (visited_ids.insert(directory).second) {
+    CO_ASSIGN_OR_RETURN(State state, co_await GetState(directory));
+    if (directory != root) directory = InodeId{state->attributes().parent()};
+    path.push_back(std::move(state));
   }
-  co_return false;
+  co_return path;
+}
+
+Task<Status> SnapshotNamespace::CheckAncestors(const Credentials& caller, InodeId directory,
+                                               InodeId root) {
+  CO_ASSIGN_OR_RETURN(const std::vector<State> path, co_await ListPath(directory, root));
+  for (const State& ancestor : std::span(path).subspan(1))
+    CO_RETURN_IF_ERROR(CheckAccess(caller, ancestor->attributes(), X_OK));
+  co_return {};
 }
 
 Task<Result<InodeId>> SnapshotNamespace::FindEntry(const Credentials& caller, InodeId directory,

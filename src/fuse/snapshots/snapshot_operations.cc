@@ -33,9 +33,12 @@ void ReplyWithNode(Request& request, KernelNode parent, const FoundNode& found,
 
 Task<Status> LookUpName(Request& request, KernelNode parent, std::string name) {
   const Node directory = GetNode(request, parent);
-  const Credentials caller = GetCheckedCaller(request);
+  // The kernel does not know the ancestors that the list's directory had in a snapshot.
+  if (directory.is_list()) request.RefreshCaller();
+  const Credentials caller = directory.is_list() ? request.caller() : GetCheckedCaller(request);
+  const InodeId root = request.mount().session.root().inode();
   CO_ASSIGN_OR_RETURN(const FoundNode found,
-                      co_await request.client().snapshots().Lookup(caller, directory, name));
+                      co_await request.client().snapshots().Lookup(caller, directory, name, root));
   ReplyWithNode(request, parent, found, directory.is_list() ? 0 : kImmutableEntryTimeoutSeconds);
   co_return {};
 }
