@@ -15,7 +15,8 @@ inline constexpr Method<pb::CloneRangeRequest, pb::CloneRangeResponse> kCloneRan
 using SharesMethod = Method<pb::SharesRequest, pb::SharesResponse>;
 
 // From a holder to the segments' authority.
-// Refuses each segment that is registered or gone, or lacks the share's bytes.
+// Refuses each segment that is registered or gone, or lacks the share's bytes. Returns the other
+// shares, with the length of the segment as end_offset.
 inline constexpr SharesMethod kShareSegments{{471, "ShareSegments", Role::kServer}};
 inline constexpr SharesMethod kReleaseSegments{{472, "ReleaseSegments", Role::kServer}};
 // After a rollback of the holder. Ignores the segments that are gone.

@@ -114,6 +114,9 @@ def test_snapshots_and_clones_keep_stripes(cluster: Cluster) -> None:
     cluster.run("snapshot", "delete", "daily")
     wait_until_coded(cluster, len(content))
     assert_contents(cluster, {f"/{second.name}/clone": content})
+    os.truncate(second / "clone", 1000)
+    wait_until(lambda: get_bytes(cluster, "raw_bytes") == 3000, "the clone is compacted")
+    assert_contents(cluster, {f"/{second.name}/clone": content[:1000]})
     (second / "clone").unlink()
     wait_until(lambda: get_bytes(cluster, "raw_bytes") == 0, "the fragments are deleted")
 

@@ -5,6 +5,7 @@
 #include "base/metrics.h"
 #include "metadata/files/content_editor.h"
 #include "metadata/files/extent_purger.h"
+#include "metadata/files/garbage_survey.h"
 #include "metadata/files/unclosed_files.h"
 #include "metadata/locks/poisoned_files.h"
 #include "metadata/tables/extent_table.h"
@@ -62,6 +63,17 @@ Result<std::map<SegmentId, pb::SegmentShare>> CollectShares(const pb::CloneRange
     share.set_end_offset(std::max(share.end_offset(), extent.segment_offset() + extent.length()));
   }
   return shares;
+}
+
+// Lets the compactor find a file that has cloned only small parts of its segments.
+Status CountSharedGarbage(SegmentLedger& ledger, const std::map<SegmentId, uint64_t>& cloned_bytes,
+                          pb::FileContent& content) {
+  for (const auto& [segment_id, byte_count] : cloned_bytes) {
+    ASSIGN_OR_RETURN(const pb::SegmentUsage* usage, ledger.GetUsage(segment_id));
+    content.set_shadowed_bytes(content.shadowed_bytes() +
+                               GetSharedGarbageBytes(*usage, byte_count));
+  }
+  return {};
 }
 
 }  // namespace
@@ -144,6 +156,7 @@ Status CloneService::ReplaceRange(Transaction& transaction, Clone& clone, uint64
   const uint64_t offset = clone.request.offset();
   ContentEditor editor(transaction, services_.deletions, inode);
   RETURN_IF_ERROR(editor.PunchHole(offset, end_offset - offset));
+  std::map<SegmentId, uint64_t> cloned_bytes;
   for (const pb::Extent& extent : clone.request.extents()) {
     if (extent.offset() >= end_offset) break;
     const SegmentId segment_id{extent.segment_id()};
@@ -153,7 +166,9 @@ Status CloneService::ReplaceRange(Transaction& transaction, Clone& clone, uint64
       if (usage->own_token() == 0) clone.claim.Adopt(transaction, *usage);
     }
     RETURN_IF_ERROR(editor.InsertExtent(extent));
+    cloned_bytes[segment_id] += extent.length();
   }
+  RETURN_IF_ERROR(CountSharedGarbage(editor.segments(), cloned_bytes, *inode.mutable_content()));
   editor.FlushChanges();
   attributes.set_size(std::max(attributes.size(), end_offset));
   attributes.set_content_version(attributes.content_version() + 1);

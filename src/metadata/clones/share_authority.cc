@@ -55,12 +55,14 @@ ShareAuthority::SharesResult ShareAuthority::ShareSegments(CallContext& /*call*/
   CO_RETURN_IF_ERROR(co_await shard_.store.Execute([&](Transaction& transaction) -> Status {
     RETURN_IF_ERROR(shard_.RequireFeatureLevel(transaction, FeatureLevel::kLevel2, "clones"));
     RETURN_IF_ERROR(transaction.ReserveSpace());
-    const auto is_refused = [&](const pb::SegmentShare& share) -> Result<bool> {
-      ASSIGN_OR_RETURN(const bool is_shared,
-                       TryShare(transaction, ShardId{request.sender_shard()}, share));
-      return !is_shared;
+    const auto try_share = [&](const pb::SegmentShare& share) {
+      return TryShare(transaction, ShardId{request.sender_shard()}, share);
     };
-    ASSIGN_OR_RETURN(*response.mutable_shares(), SelectShares(request.shares(), is_refused));
+    ASSIGN_OR_RETURN(*response.mutable_shares(), SelectShares(request.shares(), try_share));
+    for (pb::SegmentShare& share : *response.mutable_shares()) {
+      ASSIGN_OR_RETURN(const auto usage, FindUsageRow(transaction, GetSegmentId(share)));
+      if (usage) share.set_end_offset(usage->committed_length());
+    }
     return {};
   }));
   shard_.runtime.ReachTracePoint("clone.shared");

@@ -16,7 +16,7 @@ SegmentId GetEndSegmentId(ShardId authority) {
 Task<> ShareHolder::Claim::Acquire(SegmentShares shares) {
   const ShardContext& shard = holder_.shard_;
   holder_.active_tokens_.erase(std::exchange(token_, 0));
-  segment_ids_.clear();
+  segment_lengths_.clear();
   listing_count_ = holder_.listing_count_;
   const Status status = co_await shard.store.Execute([&](Transaction& transaction) -> Status {
     RETURN_IF_ERROR(transaction.ReserveSpace());
@@ -37,10 +37,10 @@ Task<> ShareHolder::Claim::Acquire(SegmentShares shares) {
   TaskScope requests;
   for (const auto& entry : shares_by_authority) {
     requests.Spawn([this, &shard, &entry]() -> Task<> {
-      const auto refused = co_await SendShares(shard, entry.first, kShareSegments, entry.second);
-      if (!refused) co_return;
-      for (const pb::SegmentShare& share : entry.second) segment_ids_.insert(GetSegmentId(share));
-      for (const pb::SegmentShare& share : *refused) segment_ids_.erase(GetSegmentId(share));
+      const auto accepted = co_await SendShares(shard, entry.first, kShareSegments, entry.second);
+      if (!accepted) co_return;
+      for (const pb::SegmentShare& share : *accepted)
+        segment_lengths_[GetSegmentId(share)] = share.end_offset();
     });
   }
   co_await requests.Join();
@@ -50,6 +50,7 @@ Task<> ShareHolder::Claim::Acquire(SegmentShares shares) {
 void ShareHolder::Claim::Adopt(Transaction& transaction, pb::SegmentUsage& usage) const {
   usage.set_own_token(token_);
   usage.set_was_shared(true);
+  usage.set_committed_length(segment_lengths_.at(SegmentId{usage.segment_id()}));
   RemovePendingRelease(transaction, SegmentId{usage.segment_id()}, token_);
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <absl/container/btree_map.h>
 #include <absl/container/btree_set.h>
 
 #include "metadata/clones/segment_shares.h"
@@ -22,15 +23,15 @@ class ShareHolder {
     Task<> Acquire(SegmentShares shares);
     // False before Acquire, and after a rollback of an authority may have lost the tokens.
     bool is_current() const { return listing_count_ == holder_.listing_count_; }
-    bool HasSegment(SegmentId segment_id) const { return segment_ids_.contains(segment_id); }
-    // Gives the token to the new `usage` row of such a segment.
+    bool HasSegment(SegmentId segment_id) const { return segment_lengths_.contains(segment_id); }
+    // Gives the token and the segment's length to the new `usage` row of such a segment.
     void Adopt(Transaction& transaction, pb::SegmentUsage& usage) const;
 
    private:
     ShareHolder& holder_;
     uint64_t token_ = 0;
     std::optional<uint64_t> listing_count_;
-    absl::btree_set<SegmentId> segment_ids_;
+    absl::btree_map<SegmentId, uint64_t> segment_lengths_;  // Of the accepted shares.
   };
 
   explicit ShareHolder(const ShardContext& shard) : shard_(shard) {}

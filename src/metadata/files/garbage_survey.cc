@@ -13,22 +13,31 @@ constexpr uint64_t kMaxLiveBytes = 64 * kMiB;
 
 void GarbageSurvey::AddExtent(const pb::Extent& extent, const pb::SegmentUsage& usage) {
   const SegmentId segment_id{extent.segment_id()};
-  const uint64_t garbage_bytes = GetGarbageBytes(usage);
-  if (garbage_bytes == 0) return;
-  if (counted_segment_ids_.insert(segment_id).second) garbage_bytes_ += garbage_bytes;
+  if (!usage.was_shared() && GetGarbageBytes(usage) == 0) return;
+  CountedSegment& counted = counted_segments_[segment_id];
+  garbage_bytes_ -= counted.garbage_bytes;
+  counted.live_bytes =
+      usage.was_shared() ? counted.live_bytes + extent.length() : usage.referenced_bytes();
+  counted.garbage_bytes = usage.was_shared() ? GetSharedGarbageBytes(usage, counted.live_bytes)
+                                             : GetGarbageBytes(usage);
+  garbage_bytes_ += counted.garbage_bytes;
   if (segment_id < first_segment_id_ || (next_segment_id_ && segment_id >= *next_segment_id_) ||
-      usage.referenced_bytes() > kMaxLiveBytes ||
-      !IsWorthCopying(garbage_bytes, usage.referenced_bytes(), is_pool_full_)) {
+      counted.live_bytes > kMaxLiveBytes || (usage.was_shared() && is_pool_full_) ||
+      !IsWorthCopying(counted.garbage_bytes, counted.live_bytes, is_pool_full_)) {
+    DropSegment(segment_id);  // A shared one may have seemed sparse so far.
     return;
   }
   SparseSegment& segment = sparse_segments_[segment_id];
   segment.live_bytes += extent.length();
   segment.extents.push_back(extent);
   if (++extent_count_ <= kMaxExtentCount || sparse_segments_.size() == 1) return;
-  const auto last = std::prev(sparse_segments_.end());
-  next_segment_id_ = last->first;
-  extent_count_ -= last->second.extents.size();
-  sparse_segments_.erase(last);
+  next_segment_id_ = sparse_segments_.rbegin()->first;
+  DropSegment(*next_segment_id_);
+}
+
+void GarbageSurvey::DropSegment(SegmentId segment_id) {
+  if (const auto node = sparse_segments_.extract(segment_id))
+    extent_count_ -= node.mapped().extents.size();
 }
 
 std::vector<GarbageSurvey::SparseSegment> GarbageSurvey::TakeSparseSegments() {

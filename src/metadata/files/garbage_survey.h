@@ -1,9 +1,10 @@
 // Finds the segments of a file that are worth rewriting for their garbage: the stored bytes that no
-// extent refers to.
+// extent refers to. A shared segment counts as garbage of each file that uses little of it, so that
+// the segments of a file stay within a multiple of the size that its quota counts.
 #pragma once
 
 #include <absl/container/btree_map.h>
-#include <absl/container/flat_hash_set.h>
+#include <absl/container/flat_hash_map.h>
 
 #include "metadata/files/segment_ledger.h"
 
@@ -13,6 +14,12 @@ namespace epochfs {
 // ratio below the hysteresis of its flag, so that garbage alone cannot keep the flag set.
 constexpr bool IsWorthCopying(uint64_t garbage_bytes, uint64_t live_bytes, bool is_pool_full) {
   return garbage_bytes > live_bytes / (is_pool_full ? 32 : 2);
+}
+
+// Returns the garbage of a file that has `live_bytes` in the shared segment. The threshold is low,
+// because a copy frees nothing while another file uses the segment.
+inline uint64_t GetSharedGarbageBytes(const pb::SegmentUsage& usage, uint64_t live_bytes) {
+  return live_bytes < usage.committed_length() / 4 ? usage.committed_length() - live_bytes : 0;
 }
 
 // One pass over the extents of a file. To bound its memory, it may leave the segments with the
@@ -38,10 +45,17 @@ class GarbageSurvey {
   std::vector<SparseSegment> TakeSparseSegments();
 
  private:
+  struct CountedSegment {
+    uint64_t live_bytes = 0;
+    uint64_t garbage_bytes = 0;
+  };
+
+  void DropSegment(SegmentId segment_id);
+
   SegmentId first_segment_id_;
   bool is_pool_full_;
   std::optional<SegmentId> next_segment_id_;
-  absl::flat_hash_set<SegmentId> counted_segment_ids_;
+  absl::flat_hash_map<SegmentId, CountedSegment> counted_segments_;
   absl::btree_map<SegmentId, SparseSegment> sparse_segments_;
   uint64_t garbage_bytes_ = 0;
   size_t extent_count_ = 0;  // In sparse_segments_.

@@ -91,6 +91,10 @@ Status SegmentLedger::AddReference(const pb::Extent& extent) {
 }
 
 Status SegmentLedger::RemoveReference(const pb::Extent& extent) {
+  ASSIGN_OR_RETURN(const pb::SegmentUsage* old_usage, GetUsage(SegmentId{extent.segment_id()}));
+  // Only a GarbageSurvey can tell how much of a shared segment this file still uses.
+  if (old_usage->was_shared())
+    content_.set_shadowed_bytes(content_.shadowed_bytes() + extent.length());
   return ChangeUsage(SegmentId{extent.segment_id()}, [&](pb::SegmentUsage& usage) {
     usage.set_referenced_bytes(usage.referenced_bytes() - extent.length());
   });

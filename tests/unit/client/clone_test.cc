@@ -180,12 +180,12 @@ TEST_F(CloneTest, DuplicateShareAfterItsReleaseIsRemoved) {
   Clone("/a/source", "/b/copy");
   const pb::SharesRequest request = GetShareRequest("/a/source");
   RemoveAndWait("/b/copy");
-  EXPECT_EQ(CallAs(Role::kServer, GetShardOf("/a"), kShareSegments, request)->shares_size(), 0);
+  EXPECT_EQ(CallAs(Role::kServer, GetShardOf("/a"), kShareSegments, request)->shares_size(), 1);
   RemoveAndWait("/a/source");
   EXPECT_GT(GetUsedBytes(), 0);
   simulator().RunFor(kAuditDelay);
   EXPECT_EQ(GetUsedBytes(), 0);
-  EXPECT_EQ(CallAs(Role::kServer, GetShardOf("/a"), kShareSegments, request)->shares_size(), 1);
+  EXPECT_EQ(CallAs(Role::kServer, GetShardOf("/a"), kShareSegments, request)->shares_size(), 0);
 }
 
 TEST_F(CloneTest, CrashAfterEachStepLosesAndLeaksNothing) {
@@ -343,6 +343,48 @@ TEST_F(CloneTest, CompactorLeavesSharedSegmentsAlone) {
   ASSERT_GT(simulator().GetTracePointCount("compaction.file_completed"), 0);
   EXPECT_LT(GetUsedBytes(), kExtentCount * 1500);
   EXPECT_EQ(ReadFromStorage("/b/copy"), std::string(kExtentCount * 1000, 'x'));
+}
+
+TEST_F(CloneTest, RepeatedBackupsOfAChangingFileKeepBoundedSpace) {
+  constexpr size_t kRewrittenSize = 512 * kKiB;
+  constexpr size_t kBlockSize = 4 * kKiB;
+  std::string content;
+  for (size_t round = 0; round < 20; ++round) {
+    // Each round leaves one block in use, in a segment that is otherwise overwritten.
+    const FileHandle source = Open("/a/source", O_WRONLY);
+    const std::string data(kRewrittenSize + kBlockSize, static_cast<char>('a' + round));
+    RunTask(client().Write(source, round * kBlockSize, Bytes::FromString(data)));
+    ASSERT_OK(client().Close(source));
+    content = RunTask(ReadFile(client(), "/a/source"));
+    for (const std::string directory : {"/a", "/b"}) {
+      if (round > 0) ExpectSuccess({UnlinkPath(directory + "/backup")});
+      EXPECT_EQ(Clone("/a/source", directory + "/backup"), content.size());
+    }
+  }
+  simulator().RunFor(2 * kDeletionDelay);
+  EXPECT_LT(GetUsedBytes(), 4 * content.size());
+  for (const std::string path : {"/a/source", "/a/backup", "/b/backup"}) {
+    EXPECT_EQ(ReadFromStorage(path), content);
+    RemoveAndWait(path);
+  }
+  EXPECT_EQ(GetUsedBytes(), 0);
+}
+
+TEST_F(CloneTest, CloneOfASmallPartReleasesTheRestOfItsSegment) {
+  pb::AttributeChanges changes;
+  changes.set_size(1000);
+  for (const bool is_source_truncated : {false, true}) {
+    Write("/a/source", std::string(kMiB, 'x'));
+    if (is_source_truncated)
+      RunTask(client().SetAttributes(GetSuperuser(), GetInodeId("/a/source"), changes));
+    EXPECT_EQ(Clone("/a/source", "/b/copy"), is_source_truncated ? changes.size() : kMiB);
+    if (!is_source_truncated)
+      RunTask(client().SetAttributes(GetSuperuser(), GetInodeId("/b/copy"), changes));
+    RemoveAndWait("/a/source");
+    EXPECT_LT(GetUsedBytes(), 2 * changes.size());
+    EXPECT_EQ(ReadFromStorage("/b/copy"), std::string(changes.size(), 'x'));
+    RemoveAndWait("/b/copy");
+  }
 }
 
 // Files that two clients write, truncate and clone at random, against strings.
