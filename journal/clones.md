@@ -50,6 +50,24 @@ authority retains a shared segment for its own cut anyway. The date instead keep
 docs/clones.md has the table. A copy of 100 GiB takes 0.08 to 0.24 s against a target of 1 s, so nothing was tuned. No machine had 300 GiB for
 the replicas of a full file. One source therefore repeats 2 GiB, and another has 6,400 distinct segments of 4 KiB. The shards had all rows in their caches.
 
-## Why it is off
+## Independent test
 
-Plain `cp` reaches this code, and a wrong count deletes data. `kAreClonesEnabledByDefault` turns it on.
+Clones were off until an independent test, by a model, had run on real processes. journal/snapshots.md has its method. About 15,000 `copy_file_range`
+calls among random changes, a third of them from snapshots, and 2,500 into a file that was mapped with unflushed stores, lost and changed nothing. Some
+of those calls took the fallback to a copy. Twelve concurrent copies stayed within a quota, and a restore succeeded on a full pool.
+
+It found that space had no bound. The compactor skipped every segment that was ever shared, so one live block kept a whole segment, and no quota
+counted that. The workload overwrites half of a 16 MiB file and one further block, and copies the file, 30 times. Then it removes the copy.
+
+| Rule | Pool usage | Outcome |
+| --- | --- | --- |
+| No clones | 16 MiB | |
+| Never compact a shared segment | 257 MiB | Too much for what plain `cp` reaches |
+| Compact it once only one file uses it | Not run | Rejected. Nothing tells the last file, and a holder cannot know |
+| Compact a file's part if it is below a quarter of the segment | 25 MiB | Chosen. The decision needs only that file, and costs at most the copy that the clone saved |
+
+A holder knew only the end of the range that it had cloned, so the authority now reports the segment's length. Removing a reference to a shared segment
+raises the file's estimate of garbage, and the compactor's survey corrects it. A full pool skips such copies, because they may free nothing.
+
+The tester wrote that change, so it had no second independent test. With it, 144 clones of small parts of coded segments stayed right through
+16 restarts. They kept 312 MiB for 140 MiB, because a failover forgets which files wait for compaction; with only storage nodes restarted, 141 for 141. Clones are now on by default.

@@ -63,3 +63,22 @@ put all clients into synchronous commits again and again, and the failed attempt
   receiving the map and its deactivation. It never sends that grant, so the check now ignores it.
 - Removing the shard's `EIO` for a lost cut failed no test at first, because the client reports an entry without an inode in the same way.
   The test now also enters `.snapshots` in a directory of that shard. All 22 defects of `scripts/check-defects.sh` for snapshots are detected.
+
+## Independent test
+
+An independent test, by a model, ran real processes on one machine with checkers of its own.
+
+| Workload | Check | Amount |
+| --- | --- | --- |
+| Four processes make random calls through three mounts: writes, clones, stores, truncations, holes, links, renames across shards and into excluded trees | Each snapshot equals a state of each model within its creation, and all four at one instant | 6 runs, 167,000 calls, 251 snapshots |
+| Appenders and mappings on several mounts, and files with thousands of extents | Each snapshot and copy is a prefix with every acknowledged record and no later one | 2 runs, 28,000 appends, 153 snapshots |
+| Seven ways out of an excluded tree, for each pair of shards | The data remains, and the pool keeps exactly those bytes | 2 runs of 112 files |
+| 300,000 files created and removed between snapshots | The listings are complete | At most 5.3 s each |
+
+The faults of the first two rows were kills and pauses of servers and mounts, kills of all nodes, erased disks, evictions, an added shard and full pools,
+with and without coding and splits. New mounts read the remaining snapshots again after others had been deleted. `fsck` was clean, and the pool ended empty.
+Nothing was lost or changed. Rollbacks and power loss were not tested.
+
+It found one leak. `DIR/.snapshots/NAME` applied only the modes from `DIR` down. Once a private home directory was opened, or a directory
+was moved out of it, every user could read files that had been removed before. The lookup of `NAME` now checks the ancestors of that time. It stops at the mount's root,
+because a mount of a subdirectory often has private ancestors. A bind mount below a private directory gets `EACCES` instead.

@@ -14,10 +14,8 @@
 
 namespace epochfs {
 
-// With clones, `cp` of a large file takes milliseconds and no space. They are off because plain
-// `cp` reaches them, and a wrong reference count loses data. Turn them on once an independent fault
-// test has failed to break them. See journal/clones.md.
-inline constexpr bool kAreClonesEnabledByDefault = false;
+// With clones, `cp` of a large file takes milliseconds and no space. See journal/clones.md.
+inline constexpr bool kAreClonesEnabledByDefault = true;
 
 struct MountOptions {
   std::string mount_point;                // Absolute.

@@ -1,4 +1,4 @@
-"""`cp` and copy_file_range on a mount with `-o clones`."""
+"""`cp` and copy_file_range on a mount, which clones by default."""
 
 import errno
 import mmap
@@ -23,7 +23,7 @@ CONTENT = os.urandom(20 * MIB + 5)
 
 @pytest.fixture(scope="module")
 def mount(shared_cluster: Cluster) -> Mount:
-    return shared_cluster.mount("-o", "clones")
+    return shared_cluster.mount()
 
 
 @pytest.fixture
@@ -43,7 +43,7 @@ def copy_file(source: Path, target: Path) -> None:
 
 
 def test_copies_and_restores_share_their_data(cluster: Cluster) -> None:
-    mount = cluster.mount("-o", "clones")
+    mount = cluster.mount()
     with epochfs.Client(cluster.config_path) as client:
         paths = make_directory_on_each_shard(cluster, client, 2)
     first, second = (mount / path[1:] for path in paths)
@@ -91,10 +91,11 @@ def test_clone_outlives_the_shard_of_its_source(unstarted_cluster: Cluster) -> N
     wait_until(lambda: get_used_bytes(cluster) == 0, "the data pool is empty")
 
 
-def test_default_mount_copies_the_data(
-    shared_cluster: Cluster, mount: Mount, source: Path, mounted_directories: tuple[Path, Path]
+def test_mount_with_noclones_copies_the_data(
+    shared_cluster: Cluster, mount: Mount, source: Path
 ) -> None:
-    copy_file(mounted_directories[0] / "source", mounted_directories[0] / "copy")
+    directory = shared_cluster.mount("-o", "noclones") / source.parent.name
+    copy_file(directory / "source", directory / "copy")
     segments = list_segments(shared_cluster, mount, source.with_name("copy"))
     assert segments.isdisjoint(list_segments(shared_cluster, mount, source))
 
