@@ -42,6 +42,10 @@ Three of the defects of `scripts/check-defects.sh`, on real processes:
 | A retried request is applied again | Detected by the first crash in a transaction |
 | The client ignores the barrier | Not detected in four scenarios. A reply carries the deltas that its grants need, so real clients almost never wait. `EpochGateTest` withholds maps and detects it |
 
+A model that did not write the best-first search compared it with the earlier depth-first one on 40,245 mutated histories of files,
+directories and inodes. Both gave the same verdicts, and rejected 17,179. A first run had differed in 18 of 9,089, because the new search took `end_ns=0` for a call
+that never returned; a recorder's clock is never 0.
+
 ## Full pools
 
 A cycle passes only if the flag is set, one 40 MiB write has succeeded, and a 40 MiB append and

@@ -34,7 +34,7 @@ def is_indeterminate(operation: Operation) -> bool:
 
 
 def get_max_effect_ns(operation: Operation) -> float:
-    return math.inf if is_indeterminate(operation) else operation.end_ns or math.inf
+    return math.inf if operation.end_ns is None or is_indeterminate(operation) else operation.end_ns
 
 
 def is_read_only(operation: Operation) -> bool:
