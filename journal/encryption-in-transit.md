@@ -17,6 +17,23 @@ the key file and two public nonces. It also used a hand-written HMAC and AES cal
 - The setting travels in the `Keyring`, which every connection pool and server already has. A process-wide variable would
   be wrong for a program that uses two clusters.
 
+## An independent test
+
+A model that did not write the code reviewed the handshake and the frames, and tested real processes on one machine. It found no defect.
+Its own checker wrote files of up to 3 MiB through several mounts, and read each one through a random mount and at the end through a new one.
+
+| Test | Result |
+| --- | --- |
+| The calls of `frame_cipher.cc` against OpenSSL: 60,000 random frames each for SSE, AVX, AVX2 and AVX-512, with empty and unaligned parts of up to 16 MiB beside guard pages | Equal ciphertext and tags |
+| Two runs behind proxies that changed a bit of 414 frames, or cut, dropped, repeated, swapped, reflected, replayed or fragmented them | 3,107 files, no failed call or wrong byte. The longest write with its two reads took 11.3 s, and 10.4 s with protocol 3 |
+| Those 2.4 GB of traffic, searched for names, content, extended attributes, link targets and mount points | None, and no repeated public key. A run with protocol 3 showed all five |
+| Two runs with 16 kills and 13 pauses of servers, also under the [promise checker](promise-checker.md); one mount lacked the setting | 4,062 files and 121,797 operations, no violation |
+| Revocation of a mount's key, with and without the setting | `EACCES`, and a new mount is told the reason |
+| An upgrade from 0.2.0, and then the setting on one server at a time, in random order | 2,666 files, no failed call, at most 1.1 s |
+| A mount of 0.2.0 on a new cluster | `unknown key "require_encryption"`; without that line, `the peer has protocol_version=4; expected 3` after 30 s |
+
+Only unit tests cover the key change after 64 GiB.
+
 ## The library
 
 The C library runs inside programs that fork and exit while its thread works ([exit](library-crash-at-exit.md),
