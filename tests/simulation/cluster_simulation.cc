@@ -110,12 +110,6 @@ void ClusterSimulation::CheckAuditEvent(const SimulatedProcess& process, const A
     Epoch& barrier_epoch = barrier_epochs_[event.object_id];
     // A server at an older epoch may have been replaced, and then never sends its grant.
     if (event.epoch < barrier_epoch) return;
-    // Nor does one that runs a request between its receipt of the map and its deactivation.
-    const pb::ShardAssignment* shard = cluster_.map().FindShard(GetShard(InodeId{event.object_id}));
-    if (shard != nullptr && shard->active().name() != process.name() &&
-        Epoch{shard->takeover_epoch()} <= event.epoch && event.epoch <= cluster_.map().epoch()) {
-      return;
-    }
     EXPECT_GE(event.barrier_epoch, barrier_epoch) << "inode=" << event.object_id;
     barrier_epoch = event.barrier_epoch;
   }

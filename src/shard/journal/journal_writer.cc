@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/metrics.h"
+#include "map/cluster_map.h"
 
 namespace epochfs {
 namespace {
@@ -36,7 +37,8 @@ const LatencyHistogram kBatchLatency(
 }  // namespace
 
 JournalWriter::JournalWriter(const ShardWriter& writer, JournalManifest& manifest)
-    : runtime_(writer.runtime()),
+    : writer_(writer),
+      runtime_(writer.runtime()),
       manifest_(manifest),
       allocator_(writer.MakeAllocator(kJournalStreamId)),
       stream_(writer.storage, allocator_, kJournalStreamId, {}, kStreamOptions),
@@ -104,6 +106,11 @@ Condition::Awaiter JournalWriter::WaitForAcknowledgement(uint64_t offset) {
   if (offset > open_batch_offset_) RequestWrite();
   return std::ranges::lower_bound(pending_batches_, offset, {}, &PendingBatch::end_offset)
       ->acknowledged.Wait();
+}
+
+bool JournalWriter::IsReplaced() const {
+  const pb::ShardAssignment& assignment = *writer_.storage.map().FindShard(writer_.shard_id);
+  return InstanceId{assignment.writer_instance_id()} != writer_.instance_id();
 }
 
 bool JournalWriter::CheckLease() {

@@ -43,6 +43,8 @@ class JournalWriter {
   // Schedules the batch of `offset`, which comes from GetOpenBatchEnd and is not acknowledged yet.
   Condition::Awaiter WaitForAcknowledgement(uint64_t offset);
 
+  // Returns whether this process's map has given the shard to another writer.
+  bool IsReplaced() const;
   // Returns whether the lease is valid now, and starts its renewal once half of it has passed.
   bool CheckLease();
   // Returns once the lease extends past the time at which the task started.
@@ -74,6 +76,7 @@ class JournalWriter {
   Task<> RenewLeaseByFenceCheck();
   void ExtendLease(TimePoint send_time);
 
+  const ShardWriter& writer_;
   Runtime& runtime_;
   JournalManifest& manifest_;
   ShardSegmentAllocator allocator_;

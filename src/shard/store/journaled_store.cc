@@ -67,6 +67,8 @@ Task<Status> JournaledStore::Execute(absl::FunctionRef<Status(Transaction&)> bod
   if (is_body_running_) co_await runtime_.Sleep(0s);
   std::optional<PartitionCache::Pin> pin;
   for (size_t page_size = kInitialPageSize;;) {
+    // The same map ends the activation, which cancels this task.
+    if (state_.journal.IsReplaced()) co_await std::suspend_always();
     is_body_running_ = true;
     TransactionOutcome outcome = CachedTransaction::Run(state_, body);
     is_body_running_ = false;

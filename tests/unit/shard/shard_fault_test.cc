@@ -79,6 +79,51 @@ TEST(ShardFaultTest, PausedServerIsReplacedWithinFiveSecondsAndAnswersNothingSta
   }
 }
 
+// Starts a transaction between the receipt of the map that replaces the server and the end of the
+// activation, as a request of the same wake-up does.
+class LateTransactionServices final : public ShardServices {
+ public:
+  explicit LateTransactionServices(ShardContext& context) : context_(context) {}
+
+  Task<Status> Start() override { co_return {}; }
+
+ private:
+  Task<> ExecuteIfReplaced() {
+    if (Epoch{context_.map().FindShard(kShard)->takeover_epoch()} == context_.takeover_epoch)
+      co_return;
+    context_.runtime.ReachTracePoint("test.late_transaction_started");
+    std::ignore = co_await context_.store.Execute([](Transaction&) {
+      ADD_FAILURE() << "a replaced server ran a transaction";
+      return Status{};
+    });
+  }
+
+  ShardContext& context_;
+  TaskScope tasks_;
+  MapFollower::Subscription subscription_ = context_.map_follower.Subscribe(
+      [this](const MapChange&) { tasks_.Spawn(ExecuteIfReplaced()); });
+};
+
+TEST(ShardFaultTest, ServerRunsNoTransactionOnceItsMapHasReplacedIt) {
+  Simulator simulator;
+  ShardClusterFixture cluster(
+      simulator, {.shard_count = 1},
+      [](Runtime& runtime, ServerOptions server, MetadataServerOptions options) {
+        return RunShardServer(runtime, std::move(server), options,
+                              {[](ShardRouter&) {},
+                               [](ShardContext& context) {
+                                 return std::make_unique<LateTransactionServices>(context);
+                               }});
+      });
+  simulator.RunFor(10s);
+  SimulatedProcess& server = cluster.GetActiveServer(kShard);
+  server.Pause();
+  ASSERT_TRUE(simulator.RunUntil([&] { return &cluster.GetActiveServer(kShard) != &server; }));
+  server.Resume();
+  simulator.RunFor(10s);
+  EXPECT_GT(simulator.GetTracePointCount("test.late_transaction_started"), 0U);
+}
+
 TEST(ShardFaultTest, ServerThatCannotReachTheMapServiceIsReplaced) {
   for (const uint64_t seed : GetTestSeeds(3)) {
     ModelCluster test(seed);
