@@ -61,9 +61,8 @@ struct ClusterConfig {
   uint32_t directory_split_entries =
       0;  // DirectorySplitOptions::max_entry_count; 0 is the default.
   // Opens connections with RPC protocol 4 and refuses protocol 3, so that the network cannot read
-  // names or content. Off by default, because it has had no independent test and its cost is not
-  // measured. Turn it on if others can read the network, once no process of release 0.2.0 remains.
-  // See journal/encryption-in-transit.md.
+  // names or content. A new cluster's file sets it. It is off in a file of release 0.2.0, which has
+  // no protocol 4; add it after `cluster upgrade`. See journal/encryption-in-transit.md.
   bool require_encryption = false;
   // Spreads the reads of a file that many clients read at once over other storage nodes, so that
   // its three replicas do not limit them. Off by default, because it has had no independent test.

@@ -164,7 +164,7 @@ void ReadInventory(TomlTable root, ClusterConfig& config) {
 }  // namespace
 
 Result<ClusterConfig> ExpandInventory(const std::string& inventory_path) {
-  ClusterConfig config;
+  ClusterConfig config{.require_encryption = true};
   RETURN_IF_ERROR(
       ReadTomlFile(inventory_path, [&](TomlTable root) { ReadInventory(root, config); }));
   return config;

@@ -8,6 +8,7 @@ import pytest
 from harness import Cluster
 from harness.proxy import Proxy
 
+ENCRYPTION_SETTING = "require_encryption = true\n"
 HEADER_SIZE = 40
 SIZES_OFFSET = 24
 CRC32C_POLYNOMIAL = 0x82F63B78
@@ -68,6 +69,16 @@ class RefusalForgingProxy(Proxy):
         return header + struct.pack("<I", compute_crc32c(header))
 
 
+@pytest.fixture
+def cluster(unstarted_cluster: Cluster) -> Cluster:
+    """Its servers accept both protocols, as after an upgrade."""
+    cluster = unstarted_cluster
+    cluster.write_small_config()
+    cluster.config_path.write_text(cluster.config_path.read_text().replace(ENCRYPTION_SETTING, ""))
+    cluster.start_all()
+    return cluster
+
+
 def write_proxied_config(cluster: Cluster, config: str, directory: Path) -> dict[str, str]:
     """Return the environment of a command that uses `config` and the keys of `cluster`."""
     (directory / "keys").symlink_to(cluster.key_directory)
@@ -95,17 +106,13 @@ def test_altered_frame_is_refused(cluster: Cluster, tmp_path: Path, direction: s
     assert proxy.has_altered_frame
 
 
-def test_forged_refusal_causes_no_downgrade(unstarted_cluster: Cluster, tmp_path: Path) -> None:
-    cluster = unstarted_cluster  # Its servers accept both protocols.
-    cluster.write_small_config()
-    cluster.start_all()
+def test_forged_refusal_causes_no_downgrade(cluster: Cluster, tmp_path: Path) -> None:
     cluster.create_key("first-host")
     address = cluster.get_node("map-0").address
     proxy = RefusalForgingProxy()
     with proxy.forward_to(address) as proxy_address:
         config = cluster.config_path.read_text().replace(address, proxy_address)
-        config = "require_encryption = true\n" + config
-        environment = write_proxied_config(cluster, config, tmp_path)
+        environment = write_proxied_config(cluster, ENCRYPTION_SETTING + config, tmp_path)
         assert "first-host" in cluster.run("key", "list", environment=environment).stdout
     assert proxy.refusal_count == proxy.REFUSAL_COUNT
     assert {bytes(stream[:4]) for stream in proxy.streams["request"] if stream} == {b"EFS\x04"}

@@ -15,9 +15,8 @@ from epochfs import Client
 from harness import Cluster
 from harness.program import REPOSITORY_DIRECTORY
 from harness.proxy import Proxy
-from test_altered_traffic import HEADER_SIZE, SIZES_OFFSET, compute_crc32c
+from test_altered_traffic import ENCRYPTION_SETTING, HEADER_SIZE, SIZES_OFFSET, compute_crc32c
 
-SETTING = "require_encryption = true\n"
 LISTEN_PORT_OFFSET = 1000
 HANDSHAKE_TYPE = 1
 TRAILER_SIZE_BY_VERSION = {3: 16, 4: 20}
@@ -52,7 +51,7 @@ def run_behind_proxies(cluster: Cluster, is_encrypted: bool) -> Iterator[Proxy]:
     """Start `cluster` with a proxy at the advertised address of each of its RPC servers."""
     cluster.write_small_config()
     config = cluster.config_path.read_text()
-    assert "require_encryption" not in config
+    assert ENCRYPTION_SETTING in config, "a new cluster encrypts"
     proxy = Proxy()
     with ExitStack() as stack:
         for node in tomllib.loads(config)["node"]:
@@ -63,7 +62,9 @@ def run_behind_proxies(cluster: Cluster, is_encrypted: bool) -> Iterator[Proxy]:
             line = f'\naddress = "{node["address"]}"\n'
             config = config.replace(line, f'{line}listen_address = "{listen_address}"\n')
             stack.enter_context(proxy.forward_to(listen_address, int(port)))
-        cluster.config_path.write_text(SETTING + config if is_encrypted else config)
+        if not is_encrypted:
+            config = config.replace(ENCRYPTION_SETTING, "")
+        cluster.config_path.write_text(config)
         cluster.start_all()
         yield proxy
 
@@ -128,7 +129,8 @@ def test_client_without_the_setting_encrypts_for_servers_that_have_it(
     cluster = unstarted_cluster
     with run_behind_proxies(cluster, is_encrypted=True) as proxy:
         os.symlink(cluster.key_directory, tmp_path / "keys")
-        (tmp_path / "epochfs.toml").write_text(cluster.config_path.read_text().replace(SETTING, ""))
+        config = cluster.config_path.read_text().replace(ENCRYPTION_SETTING, "")
+        (tmp_path / "epochfs.toml").write_text(config)
         (cluster.mount("--config", tmp_path / "epochfs.toml") / FILE_NAME).write_bytes(CONTENT)
         assert (cluster.mount() / FILE_NAME).read_bytes() == CONTENT
         streams = [bytes(stream) for group in proxy.streams.values() for stream in group]

@@ -170,7 +170,7 @@ def test_server_tells_its_protocol_version_to_a_client_of_another(shared_cluster
     host, _, port = node.address.partition(":")
     with socket.create_connection((host, int(port))) as connection:
         connection.sendall(b"EFS\x63".ljust(40, b"\0"))
-        assert connection.recv(4, socket.MSG_WAITALL) == b"EFS\x03"
+        assert connection.recv(4, socket.MSG_WAITALL) == b"EFS\x04"
     wait_for_log_message(shared_cluster, "map-0.log", "peer has protocol_version=99; expected 3")
 
 

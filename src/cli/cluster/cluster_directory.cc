@@ -42,8 +42,9 @@ Status ValidateQuota(uint64_t quota_bytes) {
 }
 
 Result<ClusterConfig> MakeLocalConfig(Runtime& runtime, const LocalClusterSize& size) {
-  ClusterConfig config{.shard_count =
-                           size.metadata_server_count.value_or(kDefaultMetadataServerCount)};
+  ClusterConfig config{
+      .shard_count = size.metadata_server_count.value_or(kDefaultMetadataServerCount),
+      .require_encryption = true};
   HostLayout host =
       MakeLocalHostLayout(config, ChooseLoopbackAddress(runtime.GetRandom(UINT64_MAX)));
   host.storage_quota_bytes = size.storage_quota_bytes.value_or(kDefaultStorageQuota);
