@@ -12,7 +12,7 @@ namespace {
 constexpr Duration kMinHedgeDelay = 20ms;
 constexpr Duration kHedgeDelayPerByte = 10ns;
 constexpr Duration kReadTimeout = 10s;
-// It restarts while the relay answers pings.
+// It restarts while the relay answers pings, for up to kReadTimeout.
 constexpr Duration kRelayTimeout = 300ms;
 
 const Counter kHedgedReadCount("epochfs_stream_hedged_reads_total",
@@ -23,10 +23,14 @@ Task<Result<Bytes>> FollowRedirection(StorageClient& storage, NodeId member_id, 
   request.set_relay_attempt(0);
   if (storage.GetNodeHealth(relay_id) == NodeHealth::kHealthy) {
     request.set_is_relayed(true);
-    if (Result<Bytes> data = co_await ReadFromNode(storage, relay_id, request)) {
+    // All hedges of a read may reach the same relay, so its pings must not extend the wait forever.
+    std::optional<Result<Bytes>> data = co_await storage.runtime().RunWithTimeout(
+        ReadFromNode(storage, relay_id, request), kReadTimeout);
+    if (data && *data) {
       storage.runtime().ReachTracePoint("stream.read_relayed");
-      co_return data;
+      co_return *std::move(data);
     }
+    if (!data) storage.MarkSuspect(relay_id);
     request.set_is_relayed(false);
   }
   storage.runtime().ReachTracePoint("stream.relay_bypassed");

@@ -133,9 +133,9 @@ Task<Result<pb::ReadSegmentResponse>> StorageService::ReadSegment(
 Task<Result<pb::ReadSegmentResponse>> StorageService::RelayRead(
     CallContext& context, const pb::ReadSegmentRequest& request) {
   CO_RETURN_IF_ERROR(CheckDiskIsAdopted());
-  // Without a permit, so that two nodes that fetch from each other cannot use up their buffers.
+  // Without a permit, so that a slow group does not delay the readers of other groups.
   CO_ASSIGN_OR_RETURN(Bytes data, co_await read_relay_.ReadRange(request));
-  context.response_permit = co_await read_buffer_.Acquire(request.length());
+  context.response_permit = co_await relay_buffer_.Acquire(request.length());
   context.response_payload = {std::move(data)};
   co_return pb::ReadSegmentResponse();
 }

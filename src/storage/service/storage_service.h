@@ -26,7 +26,8 @@ class StorageService {
         disk_identity_(disk_identity),
         read_relay_(read_relay),
         read_redirector_(relay_options),
-        read_buffer_(read_buffer_bytes) {}
+        read_buffer_(read_buffer_bytes),
+        relay_buffer_(read_buffer_bytes / 2) {}
 
   // `server` must be destroyed before the service.
   void RegisterMethods(RpcServer& server);
@@ -69,6 +70,7 @@ class StorageService {
   ReadRedirector read_redirector_;
   bool is_disk_adopted_ = false;
   Semaphore read_buffer_;
+  Semaphore relay_buffer_;  // Separate, because reads of a hung disk hold all of read_buffer_.
   BusyPollPolicy read_poll_policy_{runtime_, BusyPollPolicy::ProcessRole::kStorageNode};
 };
 

@@ -96,6 +96,38 @@ TEST(ReadRelayTest, ReadersBypassARelayWithoutBufferSpace) {
   EXPECT_GT(fixture.GetBypassCount(), 0);
 }
 
+// The relay answers pings, and its own segments' reads hold its whole read buffer.
+TEST(ReadRelayTest, HungDiskOfTheOnlyRelayDelaysNoRead) {
+  Simulator simulator;
+  SimulatedCluster cluster(
+      simulator, {.storage_node_count = kReplicaCount + 1,
+                  .storage = {.memory_budget_bytes = 32 * kFileSize, .read_relay = kEagerRelay}});
+  const std::string content = simulator.driver().GetSecureRandomBytes(kFileSize);
+  constexpr int kFileCount = 80;
+  Client& writer = cluster.AddClient();
+  for (int index = 0; index < kFileCount; ++index)
+    ASSERT_OK(simulator.Run(WriteFile(writer, fmt::format("/file{}", index), content)));
+  std::vector<Client*> readers(24);
+  for (Client*& reader : readers) reader = &cluster.AddClient();
+  const auto read_file = [&](Client& reader, int index) -> Task<> {
+    CO_ASSERT_OK_AND_ASSIGN(const std::string data,
+                            co_await ReadFile(reader, fmt::format("/file{}", index)));
+    EXPECT_TRUE(data == content);
+  };
+
+  cluster.nodes().front()->disk().SetHung(true);
+  TaskScope reads;
+  for (int index = 0; index < kFileCount; ++index) {
+    for (Client* reader : readers) reads.Spawn(read_file(*reader, index));
+    simulator.RunFor(10ms);
+  }
+  simulator.RunFor(4s);
+  EXPECT_TRUE(reads.empty());
+  EXPECT_GT(simulator.GetTracePointCount("stream.read_relayed"), 0);
+  cluster.nodes().front()->disk().SetHung(false);
+  simulator.Run(reads.Join());
+}
+
 TEST(ReadRelayTest, ReadsOfARewrittenFileAreCurrentWhileNodesFail) {
   uint64_t relayed_count = 0;
   uint64_t bypass_count = 0;
