@@ -56,6 +56,25 @@ Release 0.2.0 ignores the file, and would take damage to a copied commit for a t
 
 Tests: `CommitCopiesTest`, `DamagedLogTest`, and the model and overlap tests with both settings.
 
+## An independent test
+
+A model that had not written the code ran three nodes as real processes. In each round, 1 to 8 writers had at least 1,500 small calls acknowledged. Then
+the writers, storage nodes and metadata servers were killed. In most rounds, a preloaded library first left writes missing, partial or garbled, as a power loss does.
+A new client compared every file with the acknowledgements.
+
+| Fault after the crash | Rounds |
+| --- | --- |
+| None; one node's index removed | 26; 15 |
+| Two disks erased | 22 |
+| The same, and the third's copies removed, truncated or random | 17 |
+| The same, and one of its last four copied commits damaged; its container truncated there | 45; 17 |
+| The same damage, and a power loss during the restore | 18 |
+
+Those 160 rounds had 852 interrupted writes. In 21 of them the third disk was full, and two clusters were upgraded from 0.2.0 under load. No write was lost, changed or
+applied after its refusal, no deleted file returned, and every node started. Only one round, with a truncated container, failed the disk check.
+
+Reading the code gave one find, which does not depend on copies: [a refused write hid damage](damaged-last-commit.md#a-refused-write-hid-damage).
+
 ## What limits the calls
 
 - **4 KiB.** Three parallel synced writes take 290 us, and the kernel, the mount and the round trip 210. So even without any second write

@@ -54,3 +54,16 @@ alternating runs on an overloaded machine:
 | --- | --- | --- |
 | 4 KiB | 1.8, 1.8, 1.9 ms | 3.8, 4.6, 2.4 ms |
 | 1 MiB | 8.2, 7.8, 9.4 ms | 9.8, 11.7, 12.5 ms |
+
+## A refused write hid damage
+
+An independent test by a model found this. After `ENOSPC`, a log abandons its container without a seal. Later commits overwrote that container's mark or copy,
+so damage to its last commit looked like a torn write again. With one zeroed block there and two erased disks, `status` was `ok` and the file gave `EIO`, in two runs of two.
+Without the refusal, the node failed the disk check. The replay also required no seal of any earlier container of that log.
+
+- Before it starts the next container, the log now writes its last mark to one of the deletion log's six slots, which were unused. The format is unchanged.
+- A container now needs a seal if the header of its successor proves one. Before, only the log's newest header counted.
+
+A marker in the next container was not built, because that container can be released first. One in the deletion log needs space, on a disk that is full.
+
+Limits: a seventh abandoned container before the checkpoint overwrites the first mark, and a released successor no longer proves a seal. Test: `RefusedWriteTest`.

@@ -24,7 +24,18 @@ A segment's bytes never change, so a relay needs no invalidation, and nothing is
 - **A hedge goes to another relay,** not to the group. Relays are slow exactly when all clients read, and every new client has a retry budget, so direct hedges would bring the load back.
 - **The first choice of relays was uneven.** With a hash for each relay and a search for the next eligible node, one of 12 nodes sent 28% of the bytes, against 33% without relays. Even spacing by bit reversal gave 25%,
   because the group's members passed their shares to one neighbor. The positions now refer to the eligible nodes only.
-- **A relay takes its read buffer only after the fetch.** Otherwise two nodes that relay each other's segments could fill their buffers with waiting reads.
+- **A relay has its own response buffer,** and takes it only after the fetch, so that neither its disk nor a slow group delays other readers.
+
+## An independent test
+
+A model that had not written the code had 32 clients read a file at once, after each append, overwrite or replacement, and compared the bytes. Two nodes were killed or paused during the reads, or had
+damaged replicas. It ran 44 rounds on six nodes, 29 with erasure coding turned on, and 49 with half of the nodes at 0.2.0 and only pauses. All bytes were right, and no read failed.
+
+**It found a hang.** Relayed responses first shared the node's read buffer, which reads of a hung disk never release. The relay still answered pings, so its readers waited, and with four nodes
+every hedge went to that relay. In two runs of two, reads of groups without that node took 50 s, until the disk responded; without relays they took 0.3 s. With the separate buffer they take 0.7 s.
+A reader also returns to the group after 10 s. Test: `HungDiskOfTheOnlyRelayDelaysNoRead`.
+
+Evicted clients and forged relay requests were not tested.
 
 ## Measurements
 

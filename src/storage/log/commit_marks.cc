@@ -37,12 +37,22 @@ Task<Result<SyncedEntryCounts>> CommitMarks::Load() {
 
 Task<Status> CommitMarks::WriteMark(const ContainerHeader& container, uint32_t entry_count,
                                     uint64_t commit_index) {
+  return WriteSlot(container.log, commit_index, container.id, entry_count);
+}
+
+// The deletion log has no records, so it does not use its slots.
+Task<Status> CommitMarks::WriteFinalMark(ContainerId container_id, uint32_t entry_count) {
+  return WriteSlot(LogKind::kDeletion, final_mark_count_++, container_id, entry_count);
+}
+
+Task<Status> CommitMarks::WriteSlot(LogKind log, uint64_t sequence_number, ContainerId container_id,
+                                    uint32_t entry_count) {
   const uint32_t offset =
-      ((ToInteger(container.log) * kSlotsPerLog) + (commit_index % kSlotsPerLog)) * kDiskBlockSize;
+      ((ToInteger(log) * kSlotsPerLog) + (sequence_number % kSlotsPerLog)) * kDiskBlockSize;
   const MutableBytes block = AllocateZeroedBlocks(kDiskBlockSize);
   const EntryFields fields{.synced_entry_count = entry_count,
                            .type = EntryType::kMarker,
-                           .object_id = ToInteger(container.id)};
+                           .object_id = ToInteger(container_id)};
   EncodeEntryHeader({.fields = fields}, offset,
                     std::span(block.data(), block.size()).first<kMaxEntryHeaderSize>());
   return file_->WriteAndSync(offset, BytesList(1, block.Share()));

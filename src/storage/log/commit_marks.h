@@ -32,11 +32,18 @@ class CommitMarks {
   // consecutive within the container's log.
   Task<Status> WriteMark(const ContainerHeader& container, uint32_t entry_count,
                          uint64_t commit_index);
+  // For a container that may never get a seal. Only kSlotsPerLog later calls of this function
+  // overwrite the mark. Requires the same as WriteMark.
+  Task<Status> WriteFinalMark(ContainerId container_id, uint32_t entry_count);
 
  private:
+  Task<Status> WriteSlot(LogKind log, uint64_t sequence_number, ContainerId container_id,
+                         uint32_t entry_count);
+
   Runtime& runtime_;
   std::string directory_;
   std::unique_ptr<DiskFile> file_;
+  uint64_t final_mark_count_ = 0;
 };
 
 }  // namespace epochfs

@@ -172,6 +172,8 @@ Task<> ContainerLog::RunCommitLoop() {
         continue;
       }
       if (batch.needs_marker && batches_.size() == 1) ScheduleMarker();
+      if (batch.record_end_index > 0)
+        last_mark_ = Mark{batch.container->header.id, batch.record_end_index};
       AvoidSmallExtensions(batch);
       --started_count_;
       FinishBatch({});
@@ -241,7 +243,18 @@ Task<Status> ContainerLog::WriteWithCopy(Batch& batch) {
   return WaitForAllToSucceed(std::move(writes));
 }
 
+// A replay requires no seal of the containers through last_abandoned_id_. So the last record in
+// them needs a mark that the following commits do not overwrite.
+Task<Status> ContainerLog::WriteFinalMark() {
+  if (!last_mark_ || last_mark_->container_id > last_abandoned_id_) co_return {};
+  CO_RETURN_IF_ERROR(
+      co_await marks_.WriteFinalMark(last_mark_->container_id, last_mark_->entry_count));
+  last_mark_.reset();
+  co_return {};
+}
+
 Task<Status> ContainerLog::WriteWithMark(Batch& batch) {
+  if (batch.offset == 0) CO_RETURN_IF_ERROR(co_await WriteFinalMark());
   CO_RETURN_IF_ERROR(co_await WriteToContainer(batch));
   if (batch.record_end_index == 0) co_return {};
   // The mark also covers the earlier commits, whose writes may overlap this one.

@@ -67,6 +67,11 @@ class ContainerLog {
     std::optional<Status> status;  // Set when its write and that of its mark or copy have ended.
   };
 
+  struct Mark {
+    ContainerId container_id;
+    uint32_t entry_count;
+  };
+
   void OpenBatch();
   void CloseBatch();
   void SealContainer();
@@ -82,6 +87,7 @@ class ContainerLog {
   bool ShouldCopy(const Batch& batch) const;
   Task<Status> WriteWithCopy(Batch& batch);
   Task<Status> WriteWithMark(Batch& batch);
+  Task<Status> WriteFinalMark();
   void FinishBatch(const Status& status);
   void AbandonContainer(const Status& error);
   void ScheduleMarker();
@@ -103,6 +109,7 @@ class ContainerLog {
   SmallCommitDetector small_commit_detector_{kind_};
   ContainerId last_id_{};
   ContainerId last_abandoned_id_{};
+  std::optional<Mark> last_mark_;  // Of the last acknowledged record.
 
   MutableBytes page_;  // The aligned write buffer, which the cache shares.
   size_t page_size_used_ = 0;

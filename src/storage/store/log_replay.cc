@@ -19,8 +19,11 @@ class LogReplay {
             std::span<const CommitCopy> copies, SegmentIndex& index)
       : containers_(containers), synced_counts_(synced_counts), copies_(copies), index_(index) {
     result_.last_lsn = index.tail().checkpoint_lsn;
+    std::array<ContainerId, kLogCount> previous_ids{};
     for (const auto& [id, container] : containers.containers()) {
-      newest_headers_[ToInteger(container.header.log)] = container.header;
+      const ContainerId previous_id =
+          std::exchange(previous_ids[ToInteger(container.header.log)], id);
+      if (previous_id > container.header.last_abandoned_id) sealed_ids_.insert(previous_id);
       result_.last_lsn = std::max(result_.last_lsn, ToInteger(id));
     }
     // A mark may outlast its container, and must not apply to a later one.
@@ -84,10 +87,9 @@ class LogReplay {
       entries.push_back(*entry);
     }
     const ContainerId id = container.header.id;
-    const ContainerHeader& newest = newest_headers_[ToInteger(container.header.log)];
     uint32_t expected_count = entries.empty() ? 0 : entries.back().fields.index + 1;
     // A rebuild also scans the containers that were the newest at earlier crashes.
-    if (id == newest.id || id <= newest.last_abandoned_id || IsRebuild()) {
+    if (!sealed_ids_.contains(id) || IsRebuild()) {
       CO_ASSIGN_OR_RETURN(expected_count, co_await TruncateLastCommit(id, entries));
     } else if (entries.empty() || entries.back().fields.type != EntryType::kSeal) {
       ++expected_count;
@@ -207,7 +209,8 @@ class LogReplay {
   const SyncedEntryCounts& synced_counts_;
   std::span<const CommitCopy> copies_;
   SegmentIndex& index_;
-  std::array<ContainerHeader, kLogCount> newest_headers_;
+  // The header of the next container in the log proves that their seals were synced.
+  absl::flat_hash_set<ContainerId> sealed_ids_;
   absl::flat_hash_set<ContainerId> released_ids_;
   std::vector<ScannedEntry> entries_;  // Records and deletions.
   ReplayResult result_;
