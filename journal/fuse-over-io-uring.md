@@ -32,4 +32,7 @@ expect that error, so `test_client_killed_with_two_storage_nodes_erased` can fai
 
 See the table in [reply-table.md](reply-table.md#results). The guess was that the main job would gain a third or more, as a null
 file system gains 2.3 times. It gained little: each request that the event loop handles still crosses cores twice, and one that
-follows a commit of the loop crosses once more. So the transport stays off by default, also until it has had an independent fault test.
+follows a commit of the loop crosses once more. So the transport stays off by default.
+
+The [independent test](reply-table.md#independent-test) also ran over io_uring on Linux 7.3: 1.1 million reads beside 12,000 changes, partly under faults,
+2,000 lock handoffs, killed callers and unmounts. It found no wrong answer or hang.

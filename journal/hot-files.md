@@ -42,6 +42,9 @@ microseconds, with the same ranges if the content version is the same. So the ta
 | Inspect an io_uring call | The flags are those of the last handler's read, and no poll has followed it |
 | Fill a buffer that is a writable mapping | The mount has no such mapping |
 
+An [independent test](reply-table.md#independent-test) found a check that this list lacked: the handler refuses a descriptor from before an eviction. The eviction
+suspended only the files, so a new descriptor's read made the old ones answer for up to 1 s, in 5 of 5 attempts. It now disables every handle.
+
 While several threads read 32 KiB or more, one receiving thread waits for the next request whenever all others are copying. Without that, the reread
 took 0.50 to 0.68 s.
 

@@ -94,3 +94,21 @@ to make them exact has an unsolved case:
 - An invalidation detaches submounts and breaks `getcwd`, also when only the grant has ended. An expiry does not, but an earlier
   lookup's reply can undo it.
 - Without its `LOOKUP`, the mount cannot tell the last component of a `stat` from an ancestor, or see the source of a directory's rename.
+
+## Independent test
+
+A model that had not written the code tested both tables on one to three real mounts, at a load average of 60 to 320. Each object of its
+checker has one writer that applies numbered versions: times, sizes, link counts, modes, ACLs, extended attributes, names, content and mapped stores. A reader's
+result must match a version between the last one completed or observed before its call and the last one started after it. Two of three readers were not root.
+
+| Test | Result |
+| --- | --- |
+| 6.6 million reads beside 116,000 changes; in some runs with killed and paused servers, evictions, paused and partitioned mounts, `FORGET` bursts, a low split threshold, or directories that were unchanged for 7 s | No stale or torn result |
+| The same checker on a build without the lease check, with partitions | 152 stale results in 60 s |
+| 16,000 lock handoffs by unlock or `close` | No wrong answer |
+| Killed callers, reclaim of the mount's memory, three kinds of unmount under load, paths in mapped pages of the mount, 36,000 short-lived threads | No crash, hang or wrong byte |
+| 24,000 rounds of create, rename and unlink by 6 and 24 processes in one directory | No wrong answer; the longest round took 0.06 s |
+| Renames beside 12 threads that look up the old name, run concurrently with 0.2.0 | 1 of 10,193 entries was detached; with 0.2.0, 173 of 7,909 |
+
+It found [one bug in the read table](hot-files.md#reads), and one that 0.2.0 has too. `IsStatOfDescendant` does not see a symbolic link on another file
+system that is mounted below a directory. If that link leads back to the directory, the `stat` gets its cached times and link count. That remains open.

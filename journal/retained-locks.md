@@ -29,6 +29,8 @@ retained ranges before it answers. For the shard, a failover and an eviction, th
 
 On tmpfs, on an overloaded machine, 500 transactions took 7.33 and 6.67 s against 9.66 and 8.98 s, alternately.
 
-The option is off by default until an independent test under faults has passed.
+An independent test, by a model, found no wrong answer in 4,084 handoffs of POSIX, open file description and `flock` locks beside failovers. SQLite in
+three journal modes kept all of 3,892 commits from two mounts through three evictions and three pauses of 18 s. It did not test blocking requests or partitions, so
+the option stays off by default.
 
 Tests: `RetainedLocksTest`, which compares every answer with a model through failovers, and `test_retained_locks.py`.
