@@ -44,3 +44,24 @@ Each rule was removed in turn. Five tests still passed, and were rewritten:
 - A reader that is cut off from the map servers gets the map from storage nodes, so it was not stale.
 
 The simulator's one finding was in its auditor: a catch-up may skip an aborted stripe before any node has deleted it.
+
+## An independent test
+
+A model that had not written the code read it, and then tested real processes on one machine, on tmpfs, with `--delay 0 --min-size 4KiB`.
+**It found no lost or changed byte, no failed or hung read and no leaked space** within the guarantee.
+
+In 12 random runs on 6 to 16 nodes, three workers made about 27,000 operations through three mounts: writes, fragmenting overwrites, truncations,
+hole punches, renames across shards, deletions, and reads through long-lived descriptors. Each read was compared with a copy in memory. The slowest
+operation took 3.0 s. The 210 faults were kills and pauses of nodes, shards and map servers, crashes of all of them, two erased or old disks, also
+during a drain, permanent losses, added nodes, and disabling coding. After the replicas were released, each run twice erased two disks and read every file
+through a new mount, ran `fsck`, and deleted all files until `raw_bytes` was 0. A 13th run ended early, because its script did not expect the documented refusal of a drain.
+
+Directed runs covered damaged fragments, sources, indexes and containers; full pools, also with a lost node; killed writers whose earlier segments were
+coded; growth through all four codes with a paused reader; data of release 0.2.0; plain and forced map restores; and an accepted loss of three disks.
+
+| Find | Cause | Fix |
+| --- | --- | --- |
+| After two dead nodes of eight were replaced, coding stopped, while `status` showed `ok` and 6+3 | The dead nodes still counted, so the 4+2 groups were retired for a code that eight nodes cannot store | The code must fit without the nodes that no group needs. Not counting them at all was tried first, and stopped coding on five of six nodes |
+| After a drain from ten nodes to nine, half of the new stripes were 6+3, which no node was left to repair, while `status` showed 4+2 | A group stayed active if it was exactly as wide as the cluster | It is retired. Wider groups with a spare domain stay, so one lost node in 16 equal racks does not retire 12+3 |
+
+Not tested: network partitions, power loss on real disks, failure domains of several nodes, snapshots and clones, a shard's rollback, and more than 400 MiB of data.

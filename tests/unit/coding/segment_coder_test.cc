@@ -4,6 +4,7 @@
 #include "base/checksum.h"
 #include "map/map_methods.h"
 #include "map/segment_grant.h"
+#include "map/server/placement/coded_group_creation.h"
 #include "stream/storage_methods.h"
 #include "support/coding_steps.h"
 #include "unit/coding/coding_fixture.h"
@@ -96,6 +97,40 @@ TEST(SegmentCoderTest, EachCodeStoresFilesOfAnySizeAndDeletesThem) {
     ASSERT_OK(fixture.SetCoding(false));
     EXPECT_TRUE(fixture.RunUntil([&] { return fixture.map().coded_groups().empty(); }));
   }
+}
+
+TEST(SegmentCoderTest, CodeFitsWithoutTheNodesThatWereReplaced) {
+  CodingFixture fixture(10);
+  const std::string first_path = fixture.AddFile();
+  for (const NodeId node_id : {NodeId{1}, NodeId{2}}) fixture.StopNode(node_id);
+  EXPECT_EQ(ChooseStripeCode(fixture.map()), (StripeCode{6, 3}));
+  ASSERT_TRUE(fixture.RunUntil([&] { return fixture.GetStatus().problems().empty(); }));
+  ASSERT_OK(fixture.SetCoding(true));
+  ASSERT_TRUE(fixture.RunUntil([&] { return fixture.FindStripe(first_path).stripe_id() != 0; }));
+  EXPECT_EQ(fixture.GetCodedGroup(first_path).code, (StripeCode{4, 2}));
+
+  for (const NodeId node_id : {NodeId{1}, NodeId{2}}) fixture.GetProcess(node_id).Restart();
+  fixture.simulator().RunFor(1min);
+  const std::string second_path = fixture.AddFile();
+  ASSERT_TRUE(fixture.RunUntil([&] { return fixture.FindStripe(second_path).stripe_id() != 0; }));
+  EXPECT_EQ(fixture.GetCodedGroup(second_path).code, (StripeCode{6, 3}));
+  fixture.ExpectFilesIntact();
+}
+
+TEST(SegmentCoderTest, NewStripesLeaveASpareDomainAfterADrain) {
+  CodingFixture fixture(10);
+  const std::string old_path = fixture.AddFile();
+  ASSERT_NO_FATAL_FAILURE(fixture.CodeAllFiles());
+  ASSERT_OK(fixture.ChangeNode(NodeId{1}, pb::ChangeNodeRequest::DRAIN));
+  ASSERT_TRUE(
+      fixture.RunUntil([&] { return fixture.map().CountGroupsNeedingNode(NodeId{1}) == 0; }));
+  for (int count = 0; count < 20; ++count) {
+    const std::string path = fixture.AddFile(8 * kKiB);
+    ASSERT_TRUE(fixture.RunUntil([&] { return fixture.FindStripe(path).stripe_id() != 0; }));
+    EXPECT_EQ(fixture.GetCodedGroup(path).code, (StripeCode{4, 2})) << "path=" << path;
+  }
+  EXPECT_EQ(fixture.GetCodedGroup(old_path).code, (StripeCode{6, 3}));
+  fixture.ExpectFilesIntact();
 }
 
 TEST(SegmentCoderTest, PolicySelectsSegmentsByAgeAndSize) {

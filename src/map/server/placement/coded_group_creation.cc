@@ -22,6 +22,24 @@ bool IsLongTermMember(const pb::NodeInfo& node) {
   return node.membership() != pb::NodeInfo::DRAINING && !node.is_lost();
 }
 
+// Leaves out the nodes that are down and that no group needs. Nothing waits for those, and `status`
+// does not report them.
+size_t CountDomainsInUse(const ClusterMap& map) {
+  absl::flat_hash_set<NodeId> replaced_ids;
+  for (const auto& [node_id, node] : map.nodes()) {
+    if (node.membership() == pb::NodeInfo::OUT) replaced_ids.insert(node_id);
+  }
+  map.ForEachGroup([&](const ReplicaGroup& group) {
+    for (size_t index = 0; !replaced_ids.empty() && index < group.member_count(); ++index) {
+      replaced_ids.erase(group.node_ids[index]);
+      replaced_ids.erase(group.former_node_ids[index]);
+    }
+  });
+  return CountFailureDomains(map, [&](const pb::NodeInfo& node) {
+    return IsLongTermMember(node) && !replaced_ids.contains(NodeId{node.node_id()});
+  });
+}
+
 class CodedGroupCreator {
  public:
   CodedGroupCreator(Runtime& runtime, MapEditor& editor, StripeCode code,
@@ -119,8 +137,11 @@ std::optional<StripeCode> ChooseStripeCode(const ClusterMap& map) {
     total_bytes += node.quota_bytes();
     max_bytes = std::max(max_bytes, domain_bytes[node.failure_domain()] += node.quota_bytes());
   }
+  const size_t max_fragment_count = CountDomainsInUse(map);
   for (const StripeCode code : kStripeCodes) {
-    if (code.fragment_count() < total_bytes / max_bytes) return code;
+    if (code.fragment_count() < total_bytes / max_bytes &&
+        code.fragment_count() <= max_fragment_count)
+      return code;
   }
   return std::nullopt;
 }
@@ -133,7 +154,7 @@ void CreateAndRetireCodedGroups(Runtime& runtime, MapEditor& editor,
   const size_t domain_count = CountFailureDomains(map, IsLongTermMember);
   for (const ReplicaGroup& current : map.coded_groups()) {
     if (current.is_retired || (code && current.member_count() >= code->fragment_count() &&
-                               current.member_count() <= domain_count)) {
+                               current.member_count() < domain_count)) {
       continue;
     }
     ReplicaGroup group = current;
