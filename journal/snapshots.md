@@ -57,10 +57,10 @@ put all clients into synchronous commits again and again, and the failed attempt
 - A read during a freeze took 1 s in a test. It needed the deferred close of another client's stream, which is a change.
 - The first refusals of removals on full nodes ended by themselves, because the shard compacts its journal.
 - After all files and snapshots were deleted from six nodes of 16 MiB, one stayed full, although no pool did. The metadata pool
-  kept 6.3 MB for ten minutes and `fsck` found no undo row. The likely cause is that a checkpoint has deleted rows until the
-  database compacts them, which nothing requests.
+  kept 6.3 MB for ten minutes and `fsck` found no undo row. A checkpoint [has deleted rows](deleted-rows-on-a-full-pool.md) until the
+  database compacts them, also without snapshots.
 - One of 970 simulated seeds failed the check of barriers. A replaced server had resumed, and had run a request between
-  receiving the map and its deactivation. It never sends that grant, so the check now ignores it.
+  receiving the map and its deactivation. It never sent that grant, and now runs no transaction at that point.
 - Removing the shard's `EIO` for a lost cut failed no test at first, because the client reports an entry without an inode in the same way.
   The test now also enters `.snapshots` in a directory of that shard. All 22 defects of `scripts/check-defects.sh` for snapshots are detected.
 

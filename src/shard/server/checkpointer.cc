@@ -73,11 +73,15 @@ Task<> Checkpointer::WaitUntilDue() {
     if (manifest.feature_level() < shard_.writer.storage.map().feature_level())
       co_await manifest.Commit(manifest.checkpoint(), manifest.begin_offset());
     const uint64_t new_bytes = manifest.end_offset() - manifest.checkpoint().journal_offset();
+    // Deleted rows keep their space until the database has flushed enough tables to compact them.
+    // A full pool admits no change that would cause those flushes, so checkpoints must.
+    const bool may_free_space =
+        manifest.end_offset() - manifest.begin_offset() >= SpaceBudget::kMinJournalQuota ||
+        shard_.writer.storage.map().pool(PoolId::kMetadata).is_full();
     if (shard_.space.IsCheckpointDue() || requested_offset_ > committed_offset_ ||
         new_bytes >= max_interval_bytes_ || manifest.last_sequence() >= due_sequence ||
         manifest.extent_count() >= kMaxExtentCount ||
-        (runtime_.GetTime() >= due_time &&
-         manifest.end_offset() - manifest.begin_offset() >= SpaceBudget::kMinJournalQuota)) {
+        (runtime_.GetTime() >= due_time && may_free_space)) {
       co_return;
     }
   }

@@ -44,6 +44,40 @@ TEST(FullClusterTest, RefusesGrowthButRemovesNamesOnceMetadataHasFilledTheNodes)
   }
 }
 
+// The removals journal too few bytes to make a checkpoint due.
+void FillAndEmptyMetadataPoolWithLargeRows(uint64_t seed) {
+  Simulator simulator(seed);
+  SimulatedCluster cluster(
+      simulator,
+      {.shard_count = 1, .storage_node_count = 3, .storage = {.quota_bytes = 16 * kMiB}});
+  Client& client = cluster.AddClient();
+  const auto is_full = [&] { return cluster.map().pool(PoolId::kMetadata).is_full(); };
+  std::vector<std::string> paths;
+  for (int refusal_count = 0; refusal_count < 60;) {
+    const std::string path = fmt::format("/file-{}", paths.size());
+    Status status = simulator.Run(WriteFile(client, path, ""));
+    if (status) {
+      paths.push_back(path);
+      const InodeId inode_id{simulator.Run(StatPath(client, path))->inode()};
+      const std::string value = simulator.driver().GetSecureRandomBytes(30'000);
+      status = simulator.Run(client.SetXattr(GetSuperuser(), inode_id, "user.key", value));
+    }
+    if (status) continue;
+    ASSERT_EQ(status.error().code, ErrorCode::kNoSpace);
+    ++refusal_count;
+    simulator.RunFor(1s);
+  }
+  ASSERT_TRUE(is_full());
+  for (const std::string& path : paths) ASSERT_OK(simulator.Run(UnlinkPath(client, path)));
+  ASSERT_TRUE(simulator.RunUntil([&] { return !is_full(); }, 10min));
+  simulator.RunFor(1s);
+  EXPECT_OK(simulator.Run(WriteFile(client, "/new", "content")));
+}
+
+TEST(FullClusterTest, RemovalOfFewLargeRowsFreesTheMetadataPool) {
+  for (const uint64_t seed : GetTestSeeds(6)) FillAndEmptyMetadataPoolWithLargeRows(seed);
+}
+
 class StoppedConsumerTest : public testing::Test {
  protected:
   static constexpr int kRenamerCount = 8;
