@@ -94,8 +94,8 @@ struct ClientOptions {
   uint64_t data_cache_bytes = 512 * kMiB;  // Allocated lazily. Also bounds the readahead.
   size_t max_grant_count = 65536;          // Above it, the least recently used are released.
   // Saves most journal commits of an owner that changes its locks many times a second, as SQLite
-  // does. It is off until an independent test under faults has passed; turn it on for such programs
-  // until then. See RetainedLocks and journal/retained-locks.md.
+  // does. It is off because its independent test did not cover blocking locks or partitions; turn
+  // it on for such programs. See RetainedLocks and journal/retained-locks.md.
   bool should_retain_locks = false;
   std::function<void(std::shared_ptr<void>)> on_eviction;  // See Client::SetEvictionHandler.
   std::function<void(InodeId)> on_read_release;            // See Client::SetReadReleaseHandler.

@@ -65,9 +65,9 @@ struct ClusterConfig {
   // no protocol 4; add it after `cluster upgrade`. See journal/encryption-in-transit.md.
   bool require_encryption = false;
   // Spreads the reads of a file that many clients read at once over other storage nodes, so that
-  // its three replicas do not limit them. Off by default, because it has had no independent test.
-  // Turn it on if hundreds of hosts start a program or read a reference file at the same time. See
-  // journal/hot-read-relays.md.
+  // its three replicas do not limit them. Off by default, because it makes unrelated writes 2 to 5
+  // times slower meanwhile, and is not tested with evicted clients. Turn it on if hundreds of hosts
+  // start a program or read a reference file at the same time. See journal/hot-read-relays.md.
   bool relay_hot_reads = false;
   std::vector<NodeConfig> nodes;
 

@@ -98,8 +98,10 @@ Task<> LinkMonitor::ProbeLink(std::string name, Link& link) {
   link.silence = {};
   link.samples.push_back({.time = now, .is_late = is_late});
   if (is_late) fast_probe_end_time_ = now + kSampleLifetime;
-  // The connection may be dead. Late storage nodes are replaced, because they may be the cause.
-  if (round_trip >= (name.empty() ? kMinLateRoundTrip : kProbeRetryInterval)) link.pool.reset();
+  // Late storage nodes are replaced, because they may be the cause. A connection to a server stays
+  // unless it may be dead, because a handshake makes a starved server's next answer later still.
+  if (name.empty() ? round_trip >= kMinLateRoundTrip : answer.is_from_new_connection)
+    link.pool.reset();
 }
 
 Duration LinkMonitor::GetProbeInterval() const {

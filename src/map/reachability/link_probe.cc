@@ -28,6 +28,7 @@ Task<ProbeAnswer> ProbeUntilAnswered(ConnectionPool& pool, ProbeSender send_prob
     const std::optional<ProbeAnswer> result = co_await send_probe(new_pool ? *new_pool : pool);
     if (!result || answer) co_return;
     answer = result;
+    answer->is_from_new_connection = needs_new_connection;
     answered.NotifyAll();
   };
   TaskScope attempts;

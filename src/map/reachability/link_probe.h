@@ -15,6 +15,7 @@ inline constexpr Duration kProbeAttemptTimeout = 5s;
 struct ProbeAnswer {
   // The time since the server's event loop was last delayed, or 0 if that is unknown.
   Duration uninterrupted_duration{};
+  bool is_from_new_connection = false;  // Set by ProbeUntilAnswered.
 };
 
 // One attempt. Returns nullopt without an answer.

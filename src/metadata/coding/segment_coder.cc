@@ -7,6 +7,7 @@
 #include "map/segment_grant.h"
 #include "metadata/coding/coding_scan.h"
 #include "metadata/files/segment_lookup.h"
+#include "metadata/files/share_tokens.h"
 #include "runtime/for_each.h"
 #include "shard/keys.h"
 #include "stream/coding/stripe_methods.h"
@@ -152,6 +153,8 @@ Task<Status> SegmentCoder::ProcessTask(const WaitingTask& waiting, uint64_t budg
   };
   std::optional<pb::SegmentUsage> usage;
   CO_RETURN_IF_ERROR(co_await shard_.store.Execute([&](Transaction& transaction) -> Status {
+    // Until then, a restored row may cover only the part of its segment that some clones use.
+    RETURN_IF_ERROR(CheckSharesAreKnown(transaction));
     ASSIGN_OR_RETURN(usage, FindSegmentUsage(transaction, inodes_, SegmentId{segment_id}));
     if (usage && !is_duplicate && ShouldCodeSegment(shard_, *usage)) return {};
     usage.reset();
