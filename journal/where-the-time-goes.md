@@ -10,6 +10,7 @@ share what 4,000 do not. So, with 4,000 mounts, 32 metadata servers and 600 stor
 3. Which hosts finish last, and why?
 4. What happens beyond that rate?
 5. After the changes that followed: what is the rate, and how long do calls stall when a storage host, a metadata host and then a failure domain are lost under load?
+6. With encryption, does the saturated rate last for 5 minutes, and have the stalls of `rmdir` ended?
 
 An eighth of the size has twice predicted too little (`lab-size-mounts.md`, `uneven-machines.md`).
 
