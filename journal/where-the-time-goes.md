@@ -257,3 +257,32 @@ Two shards also moved without a fault, one because its server lost packets and o
 **A slow client stalled everyone's `rmdir`.** Throughout that run, `rmdir` and `mkdir` in the two most popular parents stalled on most hosts at once, for 1.5 to 3.5 s every few seconds. The first guess, a lock held during a revocation,
 failed to reproduce with a paused mount. The likely cause is that the early split had split those parents: a `stat` of a split directory delays removals of subdirectories for about three of its passes, and a slow client's passes are long.
 `mkdir` and `rmdir` no longer count toward an early split. That was not run at full size, and a directory that splits for another reason still has this weakness.
+
+## Five minutes with encryption, 99140f22
+
+The same sizes on other machines, with default settings, which now encrypt. One saturated run of 300 s, after 35 s of warm-up, with 20 tasks per host. It is a closed loop,
+so a slow host takes less work; the target's fixed rate of arrivals is harder. No call failed, no shard moved, no client was evicted, and the promise checker found no violation in 105,115 calls.
+
+| Item | Value |
+| --- | --- |
+| Time; limit | 5,854,240 files in **300 s**, or **19,514** files/s. The limit is 82 s, counted as above from the storage hosts' network: 3.6 times less |
+| Mounted: 50%, 90% and the last of the client hosts | 9.1, 11.4 and 17.3 s, against 8.3, 10.2 and 12.5 without encryption on the first run's machines |
+| Produced, after the last start | 0.5, 1.1 and 2.2 s |
+| Verified | 0.7, 1.4 and 3.0 s: a long tail of 1.5 s |
+| Deleted | 2.3, 2.3 and 4.0 s |
+| Create to close: p50, p99 | 29, **126** ms. The worst 10 s had 15,188 files/s and a p99 of 187 ms |
+| `create`; `write`; `stat`; `rmdir`: p50, p99 (ms) | 16.5, 73; 6.5, 30; 0.5, 10; 29, **583** |
+| Longest stall; feed lag at p99 | 9.5 s; 99 ms |
+| Client hosts: computing, sending, disk, idle, steal | 46%, 16%, 0%, 27%, 11% |
+| Metadata hosts | 17%, 25%, 0%, 48%, 10% |
+| Storage hosts | 15%, 18%, 10%, 48%, 9% |
+| What tasks wait for | Name changes 61%, `write` 14%, `stat` 11%, `read` 5%, listings 5%. A journal batch takes 12.2 ms, and one replica's append 1.35 |
+| CPU ms per file: mount, its caller, shard, storage node | 6.7, 2.2, 0.8, 2.3 |
+| Why the last ones were last | The hosts with the highest p99, 258 to 357 ms, had 41 to 49% steal time. The last to finish had 77% for a moment near the end. The median host's p99 was 112 ms |
+
+The longest calls of 13 of the 15 types that exceeded 1 s came in seconds 146 to 150, while metadata hosts lost 55 to 68% of their time to other machines.
+
+**The stalls of `rmdir` have not ended.** Its p99 and that of `mkdir` were 583 and 533 ms, against 198 and 298 in the first long run at 8,000 files/s, and each host had such calls above 1 s.
+Besides the shared directory, one directory with 154 entries split, probably the most popular parent. So the delay of removals in a split directory remains the suspect, and is still not reproduced.
+
+**What stands in the way** of 20,000 files/s at 100 ms is waiting, since every kind of host is at least a quarter idle. A name change takes 17 ms, of which a journal batch is 12, where a round trip and a sync take 4.
