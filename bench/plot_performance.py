@@ -1,12 +1,12 @@
 #!/usr/bin/python3
-"""Draw docs/performance.svg from the first table of docs/performance.md."""
+"""Draw journal/comparison-with-peers.svg from the first table of the entry with that name."""
 
 import re
 from pathlib import Path
 
 from matplotlib import pyplot, rcParams  # type: ignore[import]
 
-DOCUMENT_PATH = Path(__file__).resolve().parent.parent / "docs" / "performance.md"
+DOCUMENT_PATH = Path(__file__).resolve().parent.parent / "journal" / "comparison-with-peers.md"
 # Case | EpochFS runs | Peer | Peer runs | Ratio | Target | ...
 ROW_PATTERN = re.compile(r"^\| (.+?) \| .+? \| (\w+) \| .+? \| \**([\d.]+)x\** \| ([\d.]+)x", re.M)
 

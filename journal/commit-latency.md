@@ -86,7 +86,7 @@ The last two changes are each within the noise alone.
 
 ## Result
 
-`docs/performance.md` has the final runs. Against the previous ones, from another machine whose disk was a quarter slower,
+`comparison-with-peers.md` has the final runs. Against the previous ones, from another machine whose disk was a quarter slower,
 the shared directory rose from 1,757 to 3,078 files/s, appends from 1,997 to 2,642, and the main job within its p99 limit
 from 2,800 to 4,000; other changes of the same period share in that. MooseFS rose too, from 2,124 to 2,717.
 

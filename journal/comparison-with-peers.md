@@ -1,14 +1,16 @@
-# Performance on one machine
+# The comparison with CephFS and MooseFS
 
-Through 8 mounts, the [main job](benchmark.md) saturates at **2,800 to 4,200 verified durable files/s**, where CephFS
+This was `docs/performance.md` up to release 0.2.0; only its links have changed. [That page](../docs/performance.md) has the current figures.
+
+Through 8 mounts, the [main job](../docs/benchmark.md) saturates at **2,800 to 4,200 verified durable files/s**, where CephFS
 reaches 280 to 470 in the same runs and 505 without steal time. The target of 7,000 at a p99 under 50 ms is missed, and
-no gain over 0.1.0 is established for this job. [guarantees.md](guarantees.md) has the stalls after failures.
+no gain over 0.1.0 is established for this job. [guarantees.md](../docs/guarantees.md) has the stalls after failures.
 
-Mounts have since become [slower](../journal/cost-of-correctness.md). The figures are of commit `4dac444` unless a section names another. 0.1.0 is commit `5e7367d`.
+Mounts have since become [slower](cost-of-correctness.md). The figures are of commit `4dac444` unless a section names another. 0.1.0 is commit `5e7367d`.
 **The host was overloaded during these runs: [steal time](#method) reached 29%**, and was higher for CephFS and 0.1.0
 than for `4dac444`. That inflates the ratios of the main job and of private directories, and those to 0.1.0.
 
-![Ratios to the peers](performance.svg)
+![Ratios to the peers](comparison-with-peers.svg)
 
 ## Against CephFS and MooseFS
 
@@ -94,7 +96,7 @@ repeated:
 | The drain of a node copies 0.4 GiB | 4.9; 3.9; 3.7 | 24; 21; 18 | 35; 29; 27 |
 | 8 streams of 1 MiB writes | 8.7; 7.4; 8.1 | 39; 34; 36 | 48; 47; 45 |
 
-The streams [yield the disk](storage.md#data-directory) to the small files, and write 225 to 238 MiB/s meanwhile.
+The streams [yield the disk](../docs/storage.md#data-directory) to the small files, and write 225 to 238 MiB/s meanwhile.
 The checkpoints are those of small shards, and their row is measured 15 s later, when more containers are recycled.
 
 ## Single-threaded operations
@@ -102,7 +104,7 @@ The checkpoints are those of small shards, and their row is measured 15 s later,
 These three runs are of 0.1.0 (`5e7367d`), and were not repeated.
 They used two mounts on Linux 6.18, and give microseconds per file or call. Each mutation waits for its own durable
 commit of about 0.55 ms: `tar x` as root makes 5.8 per file, `cp -a` 4.2, and a rename between shards up to three.
-[posix.md](posix.md) has the times of whole tools.
+[posix.md](../docs/posix.md) has the times of whole tools.
 
 | Operation | 100 items | 1,000 items |
 | --- | --- | --- |
@@ -121,7 +123,7 @@ commit of about 0.55 ms: `tar x` as root makes 5.8 per file, `cp -a` 4.2, and a 
 | Random read of 4 KiB | 133; 161; 166 | 139; 135; 166 |
 | 1 MiB of one file, read by both mounts at once | 1,036; 1,299; 1,769 | 1,070; 754; 1,182 |
 
-The kernel [splits](posix.md) each of these 1 MiB writes in two, because the buffer is not page-aligned. `dd bs=1M`
+The kernel [splits](../docs/posix.md) each of these 1 MiB writes in two, because the buffer is not page-aligned. `dd bs=1M`
 writes 303; 347; 264 MiB/s. The disk alone allows 594; 505; 506 MiB/s for three synced copies in new files.
 `epochfs feed read` printed 200 records in 45 ms, and 183,655 in 379 ms (one run).
 
