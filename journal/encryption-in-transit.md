@@ -70,11 +70,27 @@ a further library was not worth 77 us per connection. Unit tests compare the HMA
 **A failed attempt.** With only arbitrary headers, the frame fuzzer produced no stream of four accepted encrypted frames in
 two million runs. Its input can now select a valid header, and it reached such a stream within 40 s.
 
-## Before it becomes the default
+## Cost
 
-`require_encryption` is off, and new clusters do not set it. These steps remain:
+Before encryption became the default, it was allowed 3% of the main job, and 10% of streams and of a storm of mounts. The storm was the concern: each end of a
+handshake does two X25519 multiplications on its event loop, and a server does the first before the client's proof.
 
-1. An independent test under faults and load, and a review of the handshake by someone who did not write it.
-2. The cost, which is unmeasured: at most 3% for the main job, and 10% for streams and for a storm of 4,000 mounts. Each end of a
-   handshake does two X25519 multiplications on its event loop, and a server does the first before the client's proof.
-3. Then `cluster up` and `cluster init` write the setting.
+Commit `7a8eb2dd` ran on an idle 32-vCPU EPYC machine with Linux 6.18, in the order off, on, on, off, with a new cluster for each run. The main job was saturated through 8 mounts
+for 8 s after 2 s of warm-up, which is before deletions begin. Streams wrote for 6 s or 3 GiB. In the storm, on tmpfs, 300 mounts started at once, and then each wrote a file of 100 kB.
+
+| Case | Off | On | Change of the median |
+| --- | --- | --- | --- |
+| Main job on disk, files/s | 2,178; 2,122; 2,150 | 2,198; 2,185; 2,214 | +2.2% |
+| Its CPU per file, ms | 7.38; 7.36; 7.22 | 7.40; 7.57; 7.27 | +0.5% |
+| Main job on tmpfs, files/s | 1,624; 2,367; 2,357 | 2,302; 2,277; 2,345 | -2.3% |
+| Its CPU per file, ms | 8.41; 7.18; 7.24 | 7.30; 7.38; 7.29 | +0.8% |
+| Streams on disk: write, MiB/s | 493; 475; 474 | 481; 470; 474 | -0.2% |
+| Read, MiB/s | 2,959; 2,467; 2,778 | 2,917; 2,686; 2,523 | -3.3% |
+| Streams on tmpfs: write, MiB/s | 1,127; 1,064; 1,072 | 1,034; 1,029; 1,033 | -3.6% |
+| Read, MiB/s | 1,893; 3,733; 3,634 | 3,453; 3,385; 3,345 | -6.9% |
+| Storm: all mounted, s | 0.58; 0.56; 0.55; 0.54; 0.54 | 0.55; 0.53; 0.55; 0.53; 0.53 | -4% |
+| All files written, s | 0.82; 0.80; 0.81; 0.82; 0.81 | 0.86; 0.84; 0.87; 0.88; 0.84 | +6% |
+| CPU time of the servers, s | 1.70; 1.62; 1.46; 1.53; 1.60 | 1.72; 1.76; 1.76; 1.62; 1.77 | +10% |
+
+Steal time was 10% in the first run on tmpfs, 1.4% in the second unencrypted run on disk, and otherwise at most 0.1%. The gain on disk is probably noise.
+Each case is within its limit. A storm of 4,000 mounts was not run; if the servers' CPU time bounds it, it is at the limit.

@@ -96,4 +96,21 @@ The guess that a limit of four would keep it polling was wrong: its mounts did n
 
 In those runs a server still needed 100 ms of marked requests. That was removed, because `tar` spreads its requests over all servers.
 
-The main job's rate under the two rules was not compared. By the runs of the previous section, polling can be worth up to a third of it.
+### The main job under the new rule
+
+By the runs of the previous section, polling could be worth a third of the main job's rate. So six rules alternated in random order under the saturated job,
+on `7a8eb2dd` with switches, on a 32-vCPU EPYC machine with Linux 6.18. Each figure covers three periods of 0.6 s on tmpfs, or two of 1.2 s on disk.
+
+| Who polls | tmpfs, files/s | CPU per file, ms | Disk, files/s | CPU per file, ms |
+| --- | --- | --- | --- | --- |
+| Every process, for any dense requests | 1,115; 1,296; 1,609 | 11.1; 11.6; 10.6 | 962; 848; 2,189 | 12.7; 11.8; 9.1 |
+| Only mounts, for those | 1,722; 1,125; 1,292 | 9.6; 12.4; 10.6 | 1,070; 890; 1,623 | 10.8; 11.2; 8.9 |
+| Shards, for those | 1,677; 1,230; 1,149 | 9.5; 10.1; 10.2 | 1,028; 902; 1,552 | 10.4; 10.8; 8.6 |
+| Shards and storage nodes, for those | 1,584; 1,292; 1,528 | 10.5; 10.3; 9.9 | 1,028; 943; 1,222 | 10.4; 10.7; 10.5 |
+| **Marked requests, two operations** | 1,248; 1,698; 1,534 | 10.4; 8.6; 9.0 | 1,070; 867; 1,565 | 10.2; 11.3; 8.3 |
+| None | 1,760; 1,255; 1,227 | 8.6; 10.1; 9.8 | 1,054; 968; 1,449 | 10.2; 10.2; 8.5 |
+| Steal time, % | 14; 19; 20 | | 25; 29; 13 | |
+
+**Steal time makes the rates inconclusive.** The last two rules should behave alike under this load, yet differ by up to 41%. The first rule used more CPU time than the
+new one in all six samples, by 4 to 35%. It had the highest rate in the two samples at the end, once by 35%, so a gain on a host without steal time remains possible.
+No rule was clearly better, so the new one stays. Minutes later, without steal time, it gave 2,360 files/s on tmpfs and 2,150 on disk, at 7.2 to 7.4 ms per file.
