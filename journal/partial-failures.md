@@ -65,3 +65,13 @@ A slow server counts as having one more shard, so the same rule moves its shard 
 counts. The measure is the delay of heartbeats, not of requests, which depends more on the shard's load
 than on the machine. A shard that saturates any server would still move every 15 s; the limit of one
 move in 10 minutes prevents that. Steal time that adds less than 20 ms to a heartbeat is not detected.
+
+## A wrong MTU between servers
+
+A successor whose path to the storage nodes dropped only large packets answered every probe, and its replay of the journal had no timeout. The shard stalled until an
+operator stopped that server. All probes now have 9,000 bytes in each direction, which moves the shard after 10.7 s on real processes. A replay that reads nothing for 30 s
+also moves it, for partitions that the probes' sample misses.
+
+**A wrong guess.** The scenario of CPU saturation then failed twice, with a shard that moved because its server seemed unreachable. The first guess was that a starved server
+needs too many turns of its event loop for a probe's handshake, so a slow link now keeps its connection. But the servers ran over 1,000 times a second. The cause was another
+test in the same network namespace: its packet filter named a port but no host, and so dropped the larger probes of every concurrent cluster.

@@ -16,6 +16,7 @@ from checker.partition import (
     drop_matching_packets,
     drop_packets,
     drop_random_packets,
+    make_sender_condition,
     restart_with_group_ids,
 )
 from checker.scenario import Scenario, check_promises, enable_audit_trace
@@ -142,11 +143,11 @@ def test_server_that_only_clients_cannot_reach(cluster: Cluster) -> None:
 def test_path_that_drops_large_packets(cluster: Cluster) -> None:
     mounts = [cluster.mount() for _ in range(2)]  # One client cannot move a shard.
     active, _ = get_servers(cluster)
-    port = cluster.get_node(active).address.split(":")[1]
+    host, port = cluster.get_node(active).address.split(":")
     value = bytes(2 * PATH_MTU_BYTES)
     with (
         ThreadPoolExecutor() as executor,
-        drop_matching_packets(f"tcp dport {port} meta length gt {PATH_MTU_BYTES}"),
+        drop_matching_packets(f"ip daddr {host} tcp dport {port} meta length gt {PATH_MTU_BYTES}"),
     ):
         calls = [executor.submit(os.setxattr, mount.path, "user.large", value) for mount in mounts]
         for call in calls:
@@ -163,9 +164,11 @@ def test_standby_whose_storage_path_drops_large_packets(cluster: Cluster, direct
     nodes = [node for node in cluster.list_nodes() if node.role == "storage"]
     ports = ",".join(node.address.split(":")[1] for node in nodes)
     value = bytes(2 * PATH_MTU_BYTES)
+    sender = make_sender_condition(cluster, group_ids[standby], [node.name for node in nodes])
+    mark = os.getpid()  # The clusters of concurrent tests have the same ports and group ids.
     with drop_matching_packets(
-        f"meta skgid {group_ids[standby]} ct mark set 1 meta length 0",  # Marks, and drops nothing.
-        f"ct mark 1 tcp {direction} {{ {ports} }} meta length gt {PATH_MTU_BYTES}",
+        f"{sender} ct mark set {mark} meta length 0",  # Marks the connection, and drops nothing.
+        f"ct mark {mark} tcp {direction} {{ {ports} }} meta length gt {PATH_MTU_BYTES}",
     ):
         os.setxattr(mount.path, "user.before", value)
         cluster.kill_nodes(active)
