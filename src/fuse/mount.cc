@@ -11,9 +11,9 @@
 #include "fuse/caller/process_mappings.h"
 #include "fuse/locks/remount_fence.h"
 #include "fuse/ops/operations.h"
+#include "fuse/ops/snapshot_operations.h"
 #include "fuse/session/connection_watchdog.h"
 #include "fuse/session/kernel_probe.h"
-#include "fuse/snapshots/snapshot_operations.h"
 #include "runtime/compute_on_worker.h"
 
 namespace epochfs {

@@ -2,7 +2,7 @@
 
 #include <map>
 
-#include "fuse/mount_state.h"
+#include "fuse/ops/mount_state.h"
 
 namespace epochfs::fuse {
 namespace {

@@ -3,7 +3,7 @@
 #include <fcntl.h>
 #include <unistd.h>
 
-#include "fuse/mount_state.h"
+#include "fuse/ops/mount_state.h"
 #include "runtime/compute_on_worker.h"
 
 namespace epochfs::fuse {

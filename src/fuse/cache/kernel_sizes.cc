@@ -7,7 +7,7 @@
 #include <atomic>
 
 #include "fuse/caller/caller.h"
-#include "fuse/ops/open_flags.h"
+#include "fuse/caller/open_flags.h"
 
 namespace epochfs::fuse {
 namespace {

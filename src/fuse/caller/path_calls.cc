@@ -9,7 +9,7 @@
 #include <cstdio>
 #include <filesystem>
 
-#include "fuse/session/request.h"
+#include "fuse/ops/request.h"
 
 namespace epochfs::fuse {
 namespace {

@@ -1,11 +1,11 @@
 #include <linux/xattr.h>
 #include <sys/syscall.h>
 
-#include "fuse/cache/entry_replies.h"
-#include "fuse/caller/end_of_file_calls.h"
+#include "fuse/cache/end_of_file_calls.h"
 #include "fuse/caller/path_calls.h"
 #include "fuse/names/deferred_rename.h"
 #include "fuse/names/restarted_change.h"
+#include "fuse/ops/entry_replies.h"
 #include "fuse/ops/operations.h"
 #include "protocol/acl.h"
 #include "protocol/permissions.h"

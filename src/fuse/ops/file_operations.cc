@@ -3,12 +3,12 @@
 #include <climits>
 
 #include "client/paths.h"
-#include "fuse/cache/entry_replies.h"
-#include "fuse/cache/read_table_updates.h"
 #include "fuse/caller/io_uring_guard.h"
-#include "fuse/caller/read_buffer.h"
 #include "fuse/names/restarted_create.h"
+#include "fuse/ops/entry_replies.h"
 #include "fuse/ops/operations.h"
+#include "fuse/ops/read_table_updates.h"
+#include "fuse/pages/read_buffer.h"
 #include "protocol/permissions.h"
 
 namespace epochfs::fuse {

@@ -3,7 +3,7 @@
 //  - readdirplus would save nothing, because the kernel may not cache a file's entry.
 #pragma once
 
-#include "fuse/session/request.h"
+#include "fuse/ops/request.h"
 
 namespace epochfs::fuse {
 

@@ -1,7 +1,7 @@
 #include <poll.h>
 
-#include "fuse/cache/read_table_updates.h"
 #include "fuse/ops/operations.h"
+#include "fuse/ops/read_table_updates.h"
 
 namespace epochfs::fuse {
 namespace {

@@ -1,4 +1,4 @@
-#include "fuse/caller/end_of_file_calls.h"
+#include "fuse/cache/end_of_file_calls.h"
 #include "fuse/caller/io_uring_guard.h"
 #include "fuse/ops/operations.h"
 

@@ -8,7 +8,7 @@
 #include <atomic>
 
 #include "base/text_file.h"
-#include "fuse/mount_state.h"
+#include "fuse/ops/mount_state.h"
 #include "fuse/pages/cached_pages.h"
 #include "protocol/limits.h"
 

@@ -2,8 +2,8 @@
 
 #include <atomic>
 
-#include "fuse/caller/active_reads.h"
 #include "fuse/caller/process_mappings.h"
+#include "fuse/pages/active_reads.h"
 #include "runtime/compute_on_worker.h"
 
 namespace epochfs::fuse {

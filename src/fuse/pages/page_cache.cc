@@ -9,7 +9,7 @@
 
 #include "fuse/caller/caller.h"
 #include "fuse/caller/credential_cache.h"
-#include "fuse/ops/open_flags.h"
+#include "fuse/caller/open_flags.h"
 #include "fuse/pages/watched_file.h"
 #include "map/map_follower.h"
 

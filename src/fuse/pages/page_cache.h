@@ -9,8 +9,8 @@
 #include "fuse/pages/kernel_channel.h"
 #include "fuse/pages/mapping_processes.h"
 #include "fuse/pages/mapping_scanner.h"
-#include "fuse/pages/page_lease_table.h"
 #include "fuse/pages/retained_pages.h"
+#include "fuse/session/page_lease_table.h"
 
 namespace epochfs::fuse {
 

@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "base/result.h"
-#include "fuse/pages/page_lease_table.h"
+#include "fuse/session/page_lease_table.h"
 
 namespace epochfs::fuse {
 

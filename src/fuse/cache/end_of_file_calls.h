@@ -7,7 +7,7 @@
 // repeated call has only one meaning.
 #pragma once
 
-#include "fuse/session/request.h"
+#include "fuse/ops/request.h"
 
 namespace epochfs::fuse {
 

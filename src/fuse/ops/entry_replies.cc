@@ -1,4 +1,4 @@
-#include "fuse/cache/entry_replies.h"
+#include "fuse/ops/entry_replies.h"
 
 namespace epochfs::fuse {
 namespace {

@@ -2,7 +2,7 @@
 // names and pages. It caches no attributes, and therefore learns of a deletion before each use.
 #pragma once
 
-#include "fuse/session/request.h"
+#include "fuse/ops/request.h"
 
 namespace epochfs::fuse {
 

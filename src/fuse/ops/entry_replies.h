@@ -5,7 +5,7 @@
 // stopped mount cannot end it, so it could outlast any grant.
 #pragma once
 
-#include "fuse/session/request.h"
+#include "fuse/ops/request.h"
 
 namespace epochfs::fuse {
 

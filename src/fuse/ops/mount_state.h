@@ -11,7 +11,6 @@
 #include "fuse/cache/kernel_link_counts.h"
 #include "fuse/cache/kernel_sizes.h"
 #include "fuse/cache/table_responder.h"
-#include "fuse/cache/table_updates.h"
 #include "fuse/caller/caller.h"
 #include "fuse/caller/calling_thread.h"
 #include "fuse/caller/credential_cache.h"
@@ -25,10 +24,11 @@
 #include "fuse/names/entry_invalidator.h"
 #include "fuse/names/file_nodes.h"
 #include "fuse/names/rename_barrier.h"
+#include "fuse/names/snapshot_nodes.h"
+#include "fuse/ops/table_updates.h"
 #include "fuse/pages/hidden_connection.h"
 #include "fuse/pages/page_cache.h"
 #include "fuse/session/kernel_session.h"
-#include "fuse/snapshots/snapshot_nodes.h"
 
 namespace epochfs::fuse {
 

@@ -1,4 +1,4 @@
-#include "fuse/caller/active_reads.h"
+#include "fuse/pages/active_reads.h"
 
 #include <fcntl.h>
 #include <sys/stat.h>

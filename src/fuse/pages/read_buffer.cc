@@ -1,4 +1,4 @@
-#include "fuse/caller/read_buffer.h"
+#include "fuse/pages/read_buffer.h"
 
 #include <sys/uio.h>
 #include <unistd.h>

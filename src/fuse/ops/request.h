@@ -5,7 +5,7 @@
 #include <absl/functional/function_ref.h>
 
 #include "base/metrics.h"
-#include "fuse/mount_state.h"
+#include "fuse/ops/mount_state.h"
 
 namespace epochfs::fuse {
 

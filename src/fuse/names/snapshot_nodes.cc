@@ -1,4 +1,4 @@
-#include "fuse/snapshots/snapshot_nodes.h"
+#include "fuse/names/snapshot_nodes.h"
 
 #include <sys/stat.h>
 

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "fuse/session/request.h"
+#include "fuse/ops/request.h"
 
 namespace epochfs::fuse {
 

@@ -1,4 +1,4 @@
-#include "fuse/snapshots/snapshot_operations.h"
+#include "fuse/ops/snapshot_operations.h"
 
 #include <poll.h>
 #include <sys/file.h>

@@ -1,6 +1,6 @@
-#include "fuse/session/request.h"
+#include "fuse/ops/request.h"
 
-#include "fuse/ops/open_flags.h"
+#include "fuse/caller/open_flags.h"
 
 namespace epochfs::fuse {
 namespace {

@@ -1,4 +1,4 @@
-#include "fuse/pages/page_lease_table.h"
+#include "fuse/session/page_lease_table.h"
 
 #include <absl/functional/function_ref.h>
 #include <linux/fuse.h>

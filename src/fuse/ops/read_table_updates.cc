@@ -1,6 +1,6 @@
-#include "fuse/cache/read_table_updates.h"
+#include "fuse/ops/read_table_updates.h"
 
-#include "fuse/mount_state.h"
+#include "fuse/ops/mount_state.h"
 
 namespace epochfs::fuse {
 namespace {
