@@ -47,8 +47,10 @@ add_module(inspection epochfs_client)
 
 add_module(indexer epochfs_feed epochfs_inspection SQLiteCpp)
 
+add_module(tree epochfs_base PkgConfig::libxxhash Threads::Threads)
+
 add_module(cli epochfs_bench epochfs_etcd epochfs_fuse epochfs_indexer epochfs_metadata
-           epochfs_storage CLI11::CLI11)
+           epochfs_storage epochfs_tree CLI11::CLI11)
 
 add_executable(epochfs cli/main.cc)
 target_link_libraries(epochfs PRIVATE epochfs_cli)

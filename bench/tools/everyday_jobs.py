@@ -1,7 +1,8 @@
 """The jobs that time_jobs.py runs, and their inputs.
 
 Each command is a bash script. It runs in the job's empty directory on the first client. $SECOND is
-the same directory on the second client, and $INPUT holds the inputs on the local disk.
+the same directory on the second client, $INPUT holds the inputs on the local disk, and $EPOCHFS is
+this build's program.
 """
 
 import random
@@ -38,6 +39,7 @@ INPUT_COMMANDS = {
         cp -r ../files repository && cd repository && git init -q -b main && git add .
         git -c user.name=test -c user.email=test@example.invalid commit -qm 'Add the tree'
         git gc -q""",
+    "large-tree": "mkdir files; for index in {0..9}; do cp -a ../files files/$index; done",
     "sql": """
         echo 'CREATE TABLE rows(id INTEGER PRIMARY KEY, value TEXT);' | tee load.sql >commits.sql
         echo "WITH RECURSIVE ids(id) AS (SELECT 1 UNION ALL SELECT id + 1 FROM ids LIMIT 300000)
@@ -51,6 +53,7 @@ HASH_ALIGNMENTS = "grep -v ^@PG output | cksum"
 HASH_TREE = "tar --sort=name -cf - files | cksum"
 HASH_ROWS = "sqlite3 database 'PRAGMA integrity_check; SELECT * FROM rows' | cksum"
 EXTRACT_TREE = "tar -xf $INPUT/tree/tree.tar"
+COPY_LARGE_TREE = "$EPOCHFS copy-tree $INPUT/large-tree/files files"
 EDIT_READS = "sed s/A/a/ $INPUT/reads/all.fq >output"
 COPY_DATA = "dd if=$INPUT/random/data of=$SECOND/output bs=4M"
 READ_DATA = "dd if=output of=/dev/null"
@@ -91,6 +94,10 @@ JOBS = [
         "cd clone && git fsck --strict && git status --porcelain && git rev-parse HEAD",
         "tree",
     ),
+    Job("cp", "cp -a $INPUT/large-tree/files .", HASH_TREE, "large-tree"),
+    Job("copy-tree", COPY_LARGE_TREE, HASH_TREE, "large-tree"),
+    Job("rm", "rm -r files", "ls -A", "large-tree", COPY_LARGE_TREE),
+    Job("remove-tree", "$EPOCHFS remove-tree files", "ls -A", "large-tree", COPY_LARGE_TREE),
     Job("sqlite-load", "sqlite3 -bail database <$INPUT/sql/load.sql", HASH_ROWS, "sql"),
     Job("sqlite-commits", "sqlite3 -bail database <$INPUT/sql/commits.sql", HASH_ROWS, "sql"),
     Job(

@@ -34,6 +34,7 @@ class FileSystem:
 
 def run_script(script: str, directory: Path, **variables: Path) -> bytes:
     """Return the standard output. Exit if the script fails."""
+    variables["EPOCHFS"] = DEFAULT_PROGRAM
     # `set -f` and an empty IFS make unquoted variables safe for any path.
     result = subprocess.run(
         ["bash", "-efuo", "pipefail", "-c", f"IFS=\n{script}"],

@@ -26,6 +26,7 @@ void AddClusterCommand(Command root);
 void AddFeedCommand(Command root);
 void AddServeCommand(Command root);
 void AddMountCommand(Command root);
+void AddTreeCommands(Command root);
 
 // Converts the command line of mount(8)'s helper, `mount.epochfs CONFIG MOUNT_POINT [-o OPTIONS]`,
 // to that of `epochfs mount`.

@@ -23,6 +23,7 @@ void AddCommands(Command root) {
   AddMapCommand(root);
   AddFeedCommand(root);
   AddMountCommand(root);
+  AddTreeCommands(root);
   AddBenchCommand(root);
 }
 

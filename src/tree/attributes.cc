@@ -1,0 +1,117 @@
+#include "tree/attributes.h"
+
+#include <absl/strings/str_split.h>
+#include <fcntl.h>
+#include <linux/limits.h>
+#include <sys/xattr.h>
+
+#include <algorithm>
+#include <array>
+#include <cerrno>
+#include <map>
+
+namespace epochfs::tree {
+namespace {
+
+using ExtendedAttributes = std::map<std::string, std::string>;
+
+constexpr std::string_view kSecurityPrefix = "security.";
+
+bool IsPortable(std::string_view name) {
+  constexpr auto kPrefixes =
+      std::to_array<std::string_view>({"user.", "trusted.", kSecurityPrefix, "system.posix_acl_"});
+  return std::ranges::any_of(kPrefixes, [name](auto prefix) { return name.starts_with(prefix); });
+}
+
+// Returns whether a failed call lacked only a privilege that the caller is not expected to have.
+bool IsDeniedToOrdinaryUser() { return errno == EPERM && geteuid() != 0; }
+
+Result<ExtendedAttributes> ReadExtendedAttributes(const HostFile& file) {
+  const std::string path = file.GetStablePath();
+  static thread_local std::vector<char> buffer(std::max(XATTR_LIST_MAX, XATTR_SIZE_MAX));
+  const ssize_t list_size = listxattr(path.c_str(), buffer.data(), buffer.size());
+  if (list_size < 0 && errno == EOPNOTSUPP) return {};
+  RETURN_IF_ERROR(CheckSystemCall(list_size, "cannot list the extended attributes"));
+  const std::vector<std::string> names =
+      absl::StrSplit(absl::string_view(buffer.data(), list_size), '\0', absl::SkipEmpty());
+  ExtendedAttributes attributes;
+  for (const std::string& name : names) {
+    if (!IsPortable(name)) continue;
+    const std::string action = fmt::format("cannot read the extended attribute {:?}", name);
+    const ssize_t size = getxattr(path.c_str(), name.c_str(), buffer.data(), buffer.size());
+    if (size < 0 && errno == ENODATA) continue;
+    RETURN_IF_ERROR(CheckSystemCall(size, action));
+    attributes.try_emplace(name, buffer.data(), size);
+  }
+  return attributes;
+}
+
+// Returns whether it has changed any.
+Result<bool> CopyExtendedAttributes(const HostFile& source, const HostFile& destination) {
+  ASSIGN_OR_RETURN(const ExtendedAttributes expected, ReadExtendedAttributes(source));
+  ASSIGN_OR_RETURN(const ExtendedAttributes current, ReadExtendedAttributes(destination));
+  const std::string path = destination.GetStablePath();
+  for (const auto& [name, value] : current) {
+    // The host's security module labels new files, and refuses the label's removal.
+    const bool is_label = name.starts_with(kSecurityPrefix) && name != "security.capability";
+    if (expected.contains(name) || is_label) continue;
+    const std::string action = fmt::format("cannot remove the extended attribute {:?}", name);
+    RETURN_IF_ERROR(CheckSystemCall(removexattr(path.c_str(), name.c_str()), action));
+  }
+  for (const auto& [name, value] : expected) {
+    if (const auto found = current.find(name); found != current.end() && found->second == value) {
+      continue;
+    }
+    const std::string action = fmt::format("cannot set the extended attribute {:?}", name);
+    const int result = setxattr(path.c_str(), name.c_str(), value.data(), value.size(), 0);
+    if (result < 0 && name.starts_with(kSecurityPrefix) && IsDeniedToOrdinaryUser()) continue;
+    RETURN_IF_ERROR(CheckSystemCall(result, action));
+  }
+  return expected != current;
+}
+
+Status CopyOwner(const struct stat& source, const std::string& path) {
+  constexpr auto kUnchangedOwner = static_cast<uid_t>(-1);
+  if (chown(path.c_str(), source.st_uid, source.st_gid) == 0) return {};
+  if (IsDeniedToOrdinaryUser() &&
+      (chown(path.c_str(), kUnchangedOwner, source.st_gid) == 0 || IsDeniedToOrdinaryUser())) {
+    return {};
+  }
+  return MakeSystemError(errno, "cannot set the owner");
+}
+
+}  // namespace
+
+Status CopyAttributes(const HostFile& source, const HostFile& destination) {
+  const std::string path = destination.GetStablePath();
+  const struct stat& expected = source.status;
+  struct stat current = {};
+  const auto read_current = [&] {
+    return CheckSystemCall(fstat(destination.descriptor.get(), &current),
+                           "cannot read the copy's attributes");
+  };
+  RETURN_IF_ERROR(read_current());
+  // chown clears the setuid bit and the file capabilities, and an ACL changes the mode.
+  const bool has_other_owner =
+      current.st_uid != expected.st_uid || current.st_gid != expected.st_gid;
+  if (has_other_owner) RETURN_IF_ERROR(CopyOwner(expected, path));
+  ASSIGN_OR_RETURN(const bool has_changed, CopyExtendedAttributes(source, destination));
+  if (has_other_owner || has_changed) RETURN_IF_ERROR(read_current());
+
+  mode_t mode = expected.st_mode & ALLPERMS;
+  if (current.st_uid != expected.st_uid) mode &= ~S_ISUID;
+  if (current.st_gid != expected.st_gid) mode &= ~S_ISGID;
+  if (!S_ISLNK(expected.st_mode) && (current.st_mode & ALLPERMS) != mode) {
+    RETURN_IF_ERROR(CheckSystemCall(chmod(path.c_str(), mode), "cannot set the mode"));
+  }
+  if (HaveEqualTimes(current.st_mtim, expected.st_mtim)) return {};
+  const std::array times = {expected.st_atim, expected.st_mtim};
+  return CheckSystemCall(utimensat(AT_FDCWD, path.c_str(), times.data(), 0),
+                         "cannot set the times");
+}
+
+bool HaveEqualTimes(const timespec& first, const timespec& second) {
+  return first.tv_sec == second.tv_sec && first.tv_nsec == second.tv_nsec;
+}
+
+}  // namespace epochfs::tree

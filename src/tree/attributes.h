@@ -1,0 +1,18 @@
+#pragma once
+
+#include "base/result.h"
+#include "tree/host_file.h"
+
+namespace epochfs::tree {
+
+// Gives `destination` the owner, extended attributes, ACLs, mode and times of `source`, and makes
+// no call for those that are equal. The mtime comes last, so an equal one marks a complete copy.
+//
+// A caller other than root keeps the owner or group that it cannot give away, as with `cp -a`. The
+// copy then lacks the setuid or setgid bit, and the `security.` attributes that it may not set.
+// Attributes that describe the source's file system, such as Lustre's layout, are omitted.
+Status CopyAttributes(const HostFile& source, const HostFile& destination);
+
+bool HaveEqualTimes(const timespec& first, const timespec& second);
+
+}  // namespace epochfs::tree

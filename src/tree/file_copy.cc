@@ -1,0 +1,193 @@
+#include "tree/file_copy.h"
+
+#include <fcntl.h>
+#include <linux/limits.h>
+#include <xxhash.h>
+
+#include <algorithm>
+#include <cerrno>
+#include <cstdio>
+#include <functional>
+#include <memory>
+
+#include "base/units.h"
+#include "tree/attributes.h"
+
+namespace epochfs::tree {
+namespace {
+
+constexpr off_t kBufferSize = 4 * kMiB;
+constexpr off_t kMaxCloneSize = 1024 * kMiB;  // Per call, so that the progress advances.
+constexpr mode_t kPrivateMode = S_IRUSR | S_IWUSR;
+
+std::unexpected<Error> MakeChangedError() {
+  return MakeError(ErrorCode::kBusy, "was changed during the copy; repeat the command");
+}
+
+// Returns the number of bytes copied, which is 0 only at the source's end.
+Result<ssize_t> CopyChunk(const HostFile& source, const HostFile& destination, off_t offset,
+                          off_t length) {
+  if (source.status.st_dev == destination.status.st_dev) {  // EpochFS then shares the extents.
+    off_t destination_offset = offset;
+    const ssize_t count =
+        copy_file_range(source.descriptor.get(), &offset, destination.descriptor.get(),
+                        &destination_offset, std::min(length, kMaxCloneSize), 0);
+    RETURN_IF_ERROR(CheckSystemCall(count, "cannot copy the data"));
+    return count;
+  }
+  static thread_local const auto buffer = std::make_unique_for_overwrite<char[]>(kBufferSize);
+  const ssize_t read_count =
+      pread(source.descriptor.get(), buffer.get(), std::min(length, kBufferSize), offset);
+  RETURN_IF_ERROR(CheckSystemCall(read_count, "cannot read"));
+  const ssize_t count = pwrite(destination.descriptor.get(), buffer.get(), read_count, offset);
+  RETURN_IF_ERROR(CheckSystemCall(count, "cannot write the copy"));
+  return count;
+}
+
+Status CopyData(const HostFile& source, const HostFile& destination, Progress& progress) {
+  const off_t size = source.status.st_size;
+  off_t offset = 0;
+  while (offset < size) {
+    const off_t start = lseek(source.descriptor.get(), offset, SEEK_DATA);
+    if (start >= size || (start < 0 && errno == ENXIO)) break;
+    RETURN_IF_ERROR(CheckSystemCall(start, "cannot find the data"));
+    const off_t end = std::min(lseek(source.descriptor.get(), start, SEEK_HOLE), size);
+    RETURN_IF_ERROR(CheckSystemCall(end, "cannot find the holes"));
+    for (offset = start; offset < end;) {
+      ASSIGN_OR_RETURN(const ssize_t count, CopyChunk(source, destination, offset, end - offset));
+      if (count == 0) return MakeChangedError();
+      offset += count;
+      progress.byte_count += count;
+    }
+  }
+  if (offset < size) {
+    RETURN_IF_ERROR(
+        CheckSystemCall(ftruncate(destination.descriptor.get(), size), "cannot set the size"));
+  }
+  struct stat current = {};
+  RETURN_IF_ERROR(CheckSystemCall(fstat(source.descriptor.get(), &current), "cannot read"));
+  if (current.st_size != size || !HaveEqualTimes(current.st_mtim, source.status.st_mtim)) {
+    return MakeChangedError();
+  }
+  return {};
+}
+
+Result<std::string> ReadLinkTarget(const HostFile& link) {
+  std::string target(PATH_MAX, '\0');
+  const ssize_t size = readlinkat(link.descriptor.get(), "", target.data(), target.size());
+  RETURN_IF_ERROR(CheckSystemCall(size, "cannot read the symbolic link"));
+  target.resize(size);
+  return target;
+}
+
+// Fails with kAlreadyExists and without an effect if `location` exists.
+Status CreateCopy(const HostFile& source, const Location& location, bool is_directory_private,
+                  Progress& progress) {
+  constexpr std::string_view kAction = "cannot create the copy";
+  const mode_t type = source.status.st_mode & S_IFMT;
+  if (type == S_IFREG) {
+    const std::string path = source.GetStablePath();
+    const HostFile readable_source{
+        .descriptor = FileDescriptor(open(path.c_str(), O_RDONLY | O_CLOEXEC)),
+        .status = source.status};
+    RETURN_IF_ERROR(CheckSystemCall(readable_source.descriptor.get(), "cannot open"));
+    // The final mode saves a commit, but must not apply to others before the owner and ACL do.
+    const mode_t mode =
+        kPrivateMode | (is_directory_private ? source.status.st_mode & ACCESSPERMS : 0);
+    ASSIGN_OR_RETURN(HostFile copy,
+                     OpenHostFile(location, O_WRONLY | O_CREAT | O_EXCL, kAction, mode));
+    Status status = CopyData(readable_source, copy, progress);
+    if (status) status = CopyAttributes(source, copy);
+    if (!status) {
+      fchmod(copy.descriptor.get(), kPrivateMode);
+      return status;
+    }
+    return CheckSystemCall(close(copy.descriptor.Release()), "cannot write the copy");
+  }
+  if (type == S_IFLNK) {
+    ASSIGN_OR_RETURN(const std::string target, ReadLinkTarget(source));
+    RETURN_IF_ERROR(CheckSystemCall(
+        symlinkat(target.c_str(), location.directory, location.name.c_str()), kAction));
+  } else {
+    RETURN_IF_ERROR(CheckSystemCall(mknodat(location.directory, location.name.c_str(),
+                                            type | kPrivateMode, source.status.st_rdev),
+                                    kAction));
+  }
+  ASSIGN_OR_RETURN(const HostFile copy, OpenHostFile(location, O_PATH, kAction));
+  if ((copy.status.st_mode & S_IFMT) != type) return MakeChangedError();
+  return CopyAttributes(source, copy);
+}
+
+bool IsUpToDate(const HostFile& source, const HostFile& copy) {
+  const struct stat& expected = source.status;
+  const struct stat& current = copy.status;
+  // Further names of the copy must not get the source's attributes.
+  if ((current.st_mode & S_IFMT) != (expected.st_mode & S_IFMT) ||
+      current.st_nlink > expected.st_nlink) {
+    return false;
+  }
+  if (S_ISLNK(expected.st_mode)) {
+    const Result<std::string> target = ReadLinkTarget(source);
+    return target && target == ReadLinkTarget(copy);
+  }
+  if (!S_ISREG(expected.st_mode)) return current.st_rdev == expected.st_rdev;
+  return current.st_size == expected.st_size && HaveEqualTimes(current.st_mtim, expected.st_mtim);
+}
+
+Result<HostFile> OpenExistingCopy(const Location& destination) {
+  ASSIGN_OR_RETURN(HostFile copy, OpenHostFile(destination, O_PATH, "cannot open the copy"));
+  if (!S_ISDIR(copy.status.st_mode)) return copy;
+  return MakeError(ErrorCode::kIsDirectory, "is not a directory, but the destination is one");
+}
+
+// The temporary name depends only on the final one, so the next run reuses what a crash has left.
+Status ReplaceEntry(const Location& destination,
+                    const std::function<Status(const Location&)>& create) {
+  const Location temporary{
+      .directory = destination.directory,
+      .name = fmt::format(".epochfs-copy-{:016x}",
+                          XXH3_64bits(destination.name.data(), destination.name.size()))};
+  unlinkat(temporary.directory, temporary.name.c_str(), 0);
+  Status status = create(temporary);
+  if (status) {
+    status = CheckSystemCall(renameat(temporary.directory, temporary.name.c_str(),
+                                      destination.directory, destination.name.c_str()),
+                             "cannot replace the earlier copy");
+  }
+  if (!status) unlinkat(temporary.directory, temporary.name.c_str(), 0);
+  return status;
+}
+
+}  // namespace
+
+Status CopyNonDirectory(const HostFile& source, const Location& destination,
+                        bool is_directory_private, Progress& progress) {
+  const auto create = [&](const Location& location) {
+    return CreateCopy(source, location, is_directory_private, progress);
+  };
+  if (Status status = create(destination); !HasErrorCode(status, ErrorCode::kAlreadyExists)) {
+    return status;
+  }
+  ASSIGN_OR_RETURN(const HostFile copy, OpenExistingCopy(destination));
+  if (!IsUpToDate(source, copy)) return ReplaceEntry(destination, create);
+  ++progress.unchanged_count;
+  return CopyAttributes(source, copy);
+}
+
+Status CopyHardLink(const Location& target, const Location& destination, Progress& progress) {
+  const auto create = [&](const Location& location) {
+    return CheckSystemCall(
+        linkat(target.directory, target.name.c_str(), location.directory, location.name.c_str(), 0),
+        "cannot create the hard link");
+  };
+  if (Status status = create(destination); !HasErrorCode(status, ErrorCode::kAlreadyExists)) {
+    return status;
+  }
+  ASSIGN_OR_RETURN(const HostFile copy, OpenExistingCopy(destination));
+  ASSIGN_OR_RETURN(const HostFile linked, OpenExistingCopy(target));
+  if (copy.status.st_ino != linked.status.st_ino) return ReplaceEntry(destination, create);
+  ++progress.unchanged_count;
+  return {};
+}
+
+}  // namespace epochfs::tree

@@ -1,0 +1,22 @@
+// Copies one entry that is not a directory.
+//
+// A new name is written directly, and its mtime is set last. An existing name is kept if it is up
+// to date, and otherwise replaced by a rename, so an interruption never damages it.
+#pragma once
+
+#include "base/result.h"
+#include "tree/host_file.h"
+#include "tree/parallel_walk.h"
+
+namespace epochfs::tree {
+
+// `source` may be an O_PATH descriptor. A regular file is up to date if its size and mtime are
+// equal; it then gets only the other attributes. `is_directory_private` means that only the caller
+// can enter the destination's directory.
+Status CopyNonDirectory(const HostFile& source, const Location& destination,
+                        bool is_directory_private, Progress& progress);
+
+// Makes `destination` a hard link to `target`.
+Status CopyHardLink(const Location& target, const Location& destination, Progress& progress);
+
+}  // namespace epochfs::tree
