@@ -17,7 +17,9 @@ from pathlib import Path
 import pytest
 
 from harness import Cluster, wait_until
-from harness.system_calls import IOCB_CMD_PWRITE, get_address, run_aio, run_aio_batch
+from harness.system_calls import (
+    IOCB_CMD_PWRITE, append_buffers_with_aio, get_address, run_aio, run_aio_batch
+)
 
 MIB = 1 << 20
 UNCOPIED_SIZE = 257 * MIB + 1  # The mount loads such a call in chunks.
@@ -196,17 +198,49 @@ def test_count_of_an_uncopied_write_is_exact_before_an_unreadable_page(
     assert (second / "file").stat().st_size == 21 * MIB + 1
 
 
-@pytest.mark.parametrize("flags", [0, os.RWF_APPEND], ids=["offset", "append"])
+@pytest.mark.parametrize(
+    ("flags", "sizes"),
+    [
+        (0, (3 * MIB, 1000, MIB - 1, 2 * MIB, 3 * MIB)),
+        (os.RWF_APPEND, (3 * MIB, 1000, MIB - 8192, 3 * MIB, 3 * MIB)),
+    ],
+    ids=["offset", "append"],
+)
 def test_aio_batch_with_equal_prefixes_applies_each_write_once(
-    mounted_directories: Directories, flags: int
+    mounted_directories: Directories, flags: int, sizes: tuple[int, ...]
 ) -> None:
     first, second = mounted_directories
-    buffers = [bytearray(size) + b"x" for size in (3 * MIB, 1000, MIB - 1, 2 * MIB, 3 * MIB)]
+    buffers = [bytearray(size) + b"x" for size in sizes]
     offsets = itertools.accumulate(map(len, buffers), initial=0)
     with open(first / "file", "wb") as file:
         counts = run_aio_batch(IOCB_CMD_PWRITE, file.fileno(), list(zip(buffers, offsets)), flags)
     assert counts == list(map(len, buffers))
     assert hash((second / "file").read_bytes()) == hash(b"".join(buffers))
+
+
+def test_different_aio_appends_with_equal_prefixes_are_refused_without_an_effect(
+    mounted_directories: Directories,
+) -> None:
+    first, second = mounted_directories
+    transfers = [(bytearray(size), 0) for size in (3 * MIB, 2 * MIB)]
+    with open(first / "file", "wb") as file:
+        with pytest.raises(OSError, match=os.strerror(errno.EOPNOTSUPP)):
+            run_aio_batch(IOCB_CMD_PWRITE, file.fileno(), transfers, os.RWF_APPEND)
+    assert (second / "file").stat().st_size == 0
+
+
+def test_aio_write_of_many_buffers_beyond_a_quota_has_no_effect(
+    shared_cluster: Cluster, mounted_directories: Directories
+) -> None:
+    first, second = mounted_directories
+    shared_cluster.run("quota", "set", first.name, "--bytes", 2 * MIB)
+    data = random.Random(0).randbytes(3 * MIB)
+    with open(first / "file", "wb") as file:
+        with pytest.raises(OSError, match=os.strerror(errno.EDQUOT)):
+            append_buffers_with_aio(file.fileno(), split_buffer(data, 1000))
+        assert (second / "file").stat().st_size == 0
+        assert append_buffers_with_aio(file.fileno(), split_buffer(data[:MIB], 1000)) == MIB
+    assert (second / "file").read_bytes() == data[:MIB]
 
 
 def test_small_aio_writes_do_not_inspect_their_batch(cluster: Cluster) -> None:

@@ -82,11 +82,18 @@ BufferList ReadBufferList(CallerInspector& inspector, pid_t thread_id, const Sys
 std::vector<iocb> ReadAioRequests(CallerInspector& inspector, pid_t thread_id,
                                   const SystemCall& call) {
   constexpr uint64_t kMaxAioRequestCount = 65'536;  // The default of fs.aio-max-nr.
-  std::vector<iocb> requests;
+  BufferList sources;
   for (const uint64_t address : ReadWords(inspector, thread_id, call, call.arguments[2],
                                           std::min(call.arguments[1], kMaxAioRequestCount))) {
-    std::ranges::copy(inspector.ReadArray<iocb>(thread_id, address, /*element_count=*/1),
-                      std::back_inserter(requests));
+    sources.push_back({std::bit_cast<void*>(address), sizeof(iocb)});
+  }
+  std::vector<iocb> requests(sources.size());  // An unreadable one stays an empty read.
+  for (size_t index = 0; index < sources.size();) {
+    const auto chunk =
+        std::span(sources).subspan(index).first(std::min<size_t>(sources.size() - index, IOV_MAX));
+    const size_t size =
+        inspector.ReadMemory(thread_id, chunk, {&requests[index], chunk.size() * sizeof(iocb)});
+    index += std::max<size_t>(size / sizeof(iocb), 1);
   }
   return requests;
 }
@@ -112,7 +119,8 @@ std::vector<IoUringQueues::Submission> FindSubmissions(CallerInspector& inspecto
 }
 
 SystemCall ToSystemCall(const iocb& request, bool is_32_bit) {
-  SystemCall call{.write_flags = request.aio_rw_flags,
+  SystemCall call{.type = SystemCall::Type::kSynchronous,
+                  .write_flags = request.aio_rw_flags,
                   .arguments = {request.aio_fildes, request.aio_buf, request.aio_nbytes},
                   .is_32_bit = is_32_bit};
   if (request.aio_lio_opcode == IOCB_CMD_PREAD) call.number = SYS_read;

@@ -9,14 +9,6 @@ inline bool IsWritable(int open_flags) { return (open_flags & O_ACCMODE) != O_RD
 
 // Only a 32-bit program can open a file without O_LARGEFILE, which the 64-bit C library defines as
 // 0.
-inline bool SupportsLargeFiles([[maybe_unused]] int open_flags) {
-#if defined(__x86_64__)
-  return (open_flags & 0100000) != 0;
-#elif defined(__aarch64__)
-  return (open_flags & 0400000) != 0;
-#else
-  return true;
-#endif
-}
+inline bool SupportsLargeFiles(int open_flags) { return (open_flags & 0100000) != 0; }
 
 }  // namespace epochfs::fuse

@@ -5,6 +5,7 @@
 #include <climits>
 
 #include "base/text_file.h"
+#include "fuse/caller/open_flags.h"
 
 namespace epochfs::fuse {
 namespace {
@@ -12,16 +13,6 @@ namespace {
 constexpr uint64_t kDefaultRequestPageCount = 256;
 // No request reports the end of an unreadable call, or of its thread.
 constexpr size_t kMaxRemainderCount = 4096;
-
-// Only a 32-bit program can open a file without O_LARGEFILE, which the 64-bit C library defines as
-// 0.
-uint64_t GetDescriptorSizeLimit([[maybe_unused]] int open_flags) {
-#ifdef __x86_64__
-  constexpr int kLargeFileOpenFlag = 0100000;
-  if ((open_flags & kLargeFileOpenFlag) == 0) return INT32_MAX;
-#endif
-  return UINT64_MAX;
-}
 
 }  // namespace
 
@@ -57,7 +48,8 @@ Task<Result<SplitWrites::PreparedWrite>> SplitWrites::PrepareWrite(CallingThread
   const std::optional<uint64_t> size_limit = request.inspector().ReadFileSizeLimit(thread_id);
   if (!size_limit) co_return record_unknown_call();
   // The kernel shortens a call at these two limits, and to the whole pages below INT_MAX.
-  const uint64_t end_offset = std::min(*size_limit, GetDescriptorSizeLimit(transfer.open_flags));
+  const uint64_t end_offset =
+      std::min(*size_limit, SupportsLargeFiles(transfer.open_flags) ? UINT64_MAX : INT32_MAX);
   size = std::min({size, std::max(end_offset, offset) - offset,
                    static_cast<uint64_t>(INT_MAX - (INT_MAX % getpagesize()))});
   if (size <= data.size()) co_return PreparedWrite{.data = data};

@@ -16,7 +16,7 @@ namespace epochfs::fuse {
 //
 // The first request applies the data of the whole call, which it reads from the caller's memory,
 // and the others are only acknowledged. A call that cannot be read is applied request by request,
-// or refused if it uses io_uring. See journal/split-writes.md.
+// or refused if it is asynchronous and cannot be identified. See journal/split-writes.md.
 class SplitWrites {
  public:
   struct PreparedWrite {

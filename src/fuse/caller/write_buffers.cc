@@ -10,8 +10,9 @@ namespace {
 
 using FoundBuffers = Result<std::optional<BufferList>>;
 
-// With more, even a small request could be split, and each would have to read its whole batch.
-constexpr uint64_t kMaxAioBufferCount = 32;
+// An io_uring write with more buffers is found only by its queue entry.
+constexpr uint64_t kMaxAssumedBufferCount = 32;
+constexpr size_t kComparisonChunkSize = kMiB;
 
 // A buffer can start and end with a part of a page.
 bool MayFillRequest(size_t size, uint64_t buffer_count, uint64_t max_page_count) {
@@ -28,38 +29,72 @@ bool IsSplitAfter(const BufferList& buffers, const FirstWriteRequest& first) {
   return page_count >= first.max_page_count && GetBufferListSize(buffers) > first.data.size();
 }
 
-// The kernel is running one of `writes`, but no request tells which one.
-std::optional<BufferList> SelectWrite(CallerInspector& inspector, pid_t thread_id,
-                                      std::vector<BufferList> writes, std::string_view data) {
-  if (writes.empty() || std::ranges::any_of(writes, &BufferList::empty)) return std::nullopt;
-  const auto is_split = [&](const BufferList& buffers) {
-    return GetBufferListSize(buffers) > data.size();
-  };
-  if (std::ranges::none_of(writes, is_split)) return BufferList();
-  std::string prefix(data.size(), '\0');
+// The result ends before the first unreadable byte.
+std::string ReadBytes(CallerInspector& inspector, pid_t thread_id, const BufferList& buffers,
+                      size_t offset, size_t size) {
+  std::string data(size, '\0');
+  data.resize(
+      inspector.ReadMemory(thread_id, SliceBuffers(buffers, offset, size), {data.data(), size}));
+  return data;
+}
+
+bool HasSameContent(CallerInspector& inspector, pid_t thread_id, const BufferList& first,
+                    const BufferList& second) {
+  const uint64_t size = GetBufferListSize(first);
+  if (size != GetBufferListSize(second)) return false;
+  for (uint64_t offset = 0; offset < size; offset += kComparisonChunkSize) {
+    if (ReadBytes(inspector, thread_id, first, offset, kComparisonChunkSize) !=
+        ReadBytes(inspector, thread_id, second, offset, kComparisonChunkSize)) {
+      return false;
+    }
+  }
+  return true;
+}
+
+// The kernel is running one of `writes`, but no request tells which one. Returns nullopt if none
+// starts with `data`, and fails if different ones do.
+FoundBuffers SelectWrite(CallerInspector& inspector, pid_t thread_id,
+                         std::vector<BufferList> writes, std::string_view data) {
   std::erase_if(writes, [&](const BufferList& buffers) {
-    return inspector.ReadMemory(thread_id, SliceBuffers(buffers, 0, prefix.size()),
-                                {prefix.data(), prefix.size()}) != prefix.size() ||
-           prefix != data;
+    return GetBufferListSize(buffers) < data.size() ||
+           ReadBytes(inspector, thread_id, buffers, /*offset=*/0, data.size()) != data;
   });
-  if (writes.size() != 1) return std::nullopt;
-  return writes.front();
+  if (writes.empty()) return std::nullopt;
+  if (std::all_of(writes.begin() + 1, writes.end(), [&](const BufferList& buffers) {
+        return HasSameContent(inspector, thread_id, writes.front(), buffers);
+      })) {
+    return writes.front();
+  }
+  return MakeError(ErrorCode::kUnsupported,
+                   "different writes of its batch start with the same size={} bytes, so it would "
+                   "not be atomic; submit them separately",
+                   data.size());
 }
 
 // The kernel runs each write of the batch within io_submit.
 FoundBuffers FindAioBuffers(CallerInspector& inspector, pid_t thread_id,
                             const FirstWriteRequest& first) {
-  std::vector<BufferList> writes;
+  std::vector<SystemCall> calls;
   for (const iocb& request : ReadAioRequests(inspector, thread_id, first.call)) {
-    const SystemCall write = ToSystemCall(request, first.call.is_32_bit);
-    if (!IsWriteCall(write)) continue;
-    // Its first request may have had no inspection, so this one may continue it.
-    if (IsVectorCall(write) && request.aio_nbytes > kMaxAioBufferCount) return std::nullopt;
-    if (first.transfer.MayStartAt(request.aio_offset, request.aio_rw_flags) &&
-        inspector.ReadFilePosition(thread_id, static_cast<int>(request.aio_fildes), first.inode)) {
-      writes.push_back(ReadBufferList(inspector, thread_id, write));
-    }
+    const SystemCall call = ToSystemCall(request, first.call.is_32_bit);
+    if (IsWriteCall(call) && first.transfer.MayStartAt(request.aio_offset, request.aio_rw_flags))
+      calls.push_back(call);
   }
+  if (calls.empty()) return std::nullopt;
+  // Each request of a batch reads all of it, so the usual ones must not cost more than that.
+  if (std::ranges::none_of(calls, [&](const SystemCall& call) {
+        return MayBeSplit(call, first.data.size(), first.max_page_count);
+      })) {
+    return BufferList();
+  }
+  std::vector<BufferList> writes;
+  for (const SystemCall& call : calls) {
+    if (inspector.ReadFilePosition(thread_id, static_cast<int>(call.arguments[0]), first.inode))
+      writes.push_back(ReadBufferList(inspector, thread_id, call));
+  }
+  if (writes.empty() || std::ranges::any_of(writes, &BufferList::empty)) return std::nullopt;
+  const auto is_split = [&](const BufferList& buffers) { return IsSplitAfter(buffers, first); };
+  if (std::ranges::none_of(writes, is_split)) return BufferList();
   return SelectWrite(inspector, thread_id, std::move(writes), first.data.view());
 }
 
@@ -83,14 +118,17 @@ FoundBuffers FindIoUringBuffers(CallerInspector& inspector, pid_t thread_id,
       unconsumed_writes.push_back(std::move(buffers));
   }
   if (!has_split_entry &&
-      (has_complete_entry || !MayFillRequest(size, kMaxAioBufferCount, first.max_page_count))) {
+      (has_complete_entry || !MayFillRequest(size, kMaxAssumedBufferCount, first.max_page_count))) {
     return BufferList();
   }
   // Shorter writes of the queue are no evidence that this request ends its call.
   std::erase_if(unconsumed_writes,
                 [&](const auto& buffers) { return GetBufferListSize(buffers) < size; });
-  if (auto buffers = SelectWrite(inspector, thread_id, unconsumed_writes, first.data.view()))
-    return buffers;
+  const auto is_longer = [&](const auto& buffers) { return GetBufferListSize(buffers) > size; };
+  if (!unconsumed_writes.empty() && std::ranges::none_of(unconsumed_writes, is_longer))
+    return BufferList();
+  FoundBuffers buffers = SelectWrite(inspector, thread_id, unconsumed_writes, first.data.view());
+  if (!buffers || *buffers) return buffers;
   return MakeError(ErrorCode::kUnsupported,
                    "its io_uring write at offset={} may continue after size={}, and would not be "
                    "atomic; use O_DIRECT without IOSQE_ASYNC, or fewer and smaller buffers",
@@ -101,10 +139,8 @@ FoundBuffers FindIoUringBuffers(CallerInspector& inspector, pid_t thread_id,
 
 // Each page of a request has at least one byte.
 bool MayBeSplit(const SystemCall& call, size_t size, uint64_t max_page_count) {
-  using enum SystemCall::Type;
   if (size < max_page_count) return false;
-  if (call.type == kUnknown || call.type == kIoUring) return true;
-  if (call.type == kAio) return MayFillRequest(size, kMaxAioBufferCount, max_page_count);
+  if (call.type != SystemCall::Type::kSynchronous) return true;
   const uint32_t buffer_count = IsVectorCall(call) ? static_cast<uint32_t>(call.arguments[2]) : 1;
   return IsWriteCall(call) && MayFillRequest(size, buffer_count, max_page_count);
 }

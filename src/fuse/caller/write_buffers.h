@@ -24,7 +24,7 @@ bool MayBeSplit(const SystemCall& call, size_t size, uint64_t max_page_count);
 
 // Returns the buffers of the write that starts with `first`, or nullopt if they are uncertain. May
 // return an empty list if that write ends with this request. Fails with kUnsupported for a split
-// io_uring write whose buffers are uncertain; see journal/split-io-uring-writes.md.
+// AIO or io_uring write that it cannot identify; see journal/split-io-uring-writes.md.
 Task<Result<std::optional<BufferList>>> FindWriteBuffers(CallingThread& request,
                                                          FirstWriteRequest first);
 

@@ -22,7 +22,7 @@ AT_SYMLINK_FOLLOW = 0x400
 AT_EMPTY_PATH = 0x1000
 AT_STATX_DONT_SYNC = 0x4000
 STATX_SIZE = 0x200
-IOCB_CMD_PREAD, IOCB_CMD_PWRITE = 0, 1
+IOCB_CMD_PREAD, IOCB_CMD_PWRITE, IOCB_CMD_PWRITEV = 0, 1, 8
 # Of linux/aio_abi.h: aio_rw_flags, aio_lio_opcode, aio_fildes, aio_buf, aio_nbytes and aio_offset.
 IOCB_STRUCT = struct.Struct("<12xiH2xIQQq16x")
 
@@ -104,6 +104,13 @@ def run_aio(opcode: int, descriptor: int, data: Buffer, offset: int, flags: int)
 
 def write_with_aio(descriptor: int, data: bytes, offset: int, flags: int = 0) -> int:
     return run_aio(IOCB_CMD_PWRITE, descriptor, bytearray(data), offset, flags)
+
+
+def append_buffers_with_aio(descriptor: int, buffers: Sequence[bytes]) -> int:
+    copies = [bytearray(buffer) for buffer in buffers]
+    vectors = b"".join(struct.pack("PN", get_address(copy), len(copy)) for copy in copies)
+    vector_array = memoryview(bytearray(vectors))[: len(copies)]  # aio_nbytes is their count.
+    return run_aio(IOCB_CMD_PWRITEV, descriptor, vector_array, 0, os.RWF_APPEND)
 
 
 def read_with_aio(descriptor: int, length: int, offset: int) -> bytes:

@@ -160,6 +160,51 @@ TEST_F(SplitWritesTest, IoUringWriteThatInterruptsAnotherCallIsRefused) {
   EXPECT_ERROR(PrepareWrite(0), ErrorCode::kUnsupported);
 }
 
+class AioBatchTest : public SplitWritesTest {
+ protected:
+  void AddAppend(std::vector<iovec> buffers) {
+    const std::vector<iovec>& list = buffer_lists_.emplace_back(std::move(buffers));
+    iocb request{};
+    request.aio_lio_opcode = IOCB_CMD_PWRITEV;
+    request.aio_rw_flags = RWF_APPEND;
+    request.aio_fildes = kDescriptor;
+    request.aio_buf = std::bit_cast<uintptr_t>(list.data());
+    request.aio_nbytes = list.size();
+    batch_.push_back(&requests_.emplace_back(request));
+    writer_.call = {.type = kAio,
+                    .arguments = {0, batch_.size(), std::bit_cast<uintptr_t>(batch_.data())}};
+  }
+
+  std::list<std::vector<iovec>> buffer_lists_;
+  std::list<iocb> requests_;
+  std::vector<iocb*> batch_;
+};
+
+TEST_F(AioBatchTest, WriteOfManySmallBuffersIsWhole) {
+  std::vector<iovec> buffers(600);
+  for (size_t index = 0; index < buffers.size(); ++index) buffers[index] = {buffer_ + index, 1};
+  for (int index = 0; index < 2 * IOV_MAX; ++index) AddAppend({{buffer_, 10}});
+  AddAppend(buffers);
+  EXPECT_EQ(PrepareWrite(0, kMaxPageCount), buffers.size());
+  EXPECT_EQ(PrepareWrite(kMaxPageCount, kMaxPageCount), 0);
+  EXPECT_EQ(PrepareWrite(2 * kMaxPageCount, buffers.size() - (2 * kMaxPageCount)), 0);
+}
+
+TEST_F(AioBatchTest, AppendsWithAnEqualFirstRequestAreWholeIfEqualAndOtherwiseRefused) {
+  AddAppend({{buffer_, 2 * part_size_}});
+  AddAppend({{buffer_ + (2 * part_size_), 2 * part_size_}});
+  EXPECT_EQ(PrepareWrite(0), 2 * part_size_);
+  EXPECT_EQ(PrepareWrite(part_size_), 0);
+  buffer_[(4 * part_size_) - 1] = 'b';
+  EXPECT_ERROR(PrepareWrite(0), ErrorCode::kUnsupported);
+}
+
+TEST_F(AioBatchTest, ShortAppendWithTheSameContentAsALongOneIsNotRefused) {
+  AddAppend({{buffer_, 2 * part_size_}});
+  AddAppend({{buffer_, part_size_ - page_size_}});
+  EXPECT_EQ(PrepareWrite(0, part_size_ - page_size_), part_size_ - page_size_);
+}
+
 class IoUringGuardTest : public SplitWritesTest {
  protected:
   Status CheckTransfer(bool is_write) {
