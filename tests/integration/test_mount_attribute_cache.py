@@ -1,6 +1,8 @@
 """The kernel caches a file's attributes briefly, yet every call sees the latest change."""
 
 import os
+import subprocess
+import sys
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -53,3 +55,30 @@ def test_concurrent_lookups_never_return_an_older_size(
         checkers = [executor.submit(check_sizes, changer.done) for _ in range(6)]
         for future in [changer, *checkers]:
             future.result()
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="mounting a tmpfs requires root")
+@pytest.mark.parametrize("prefix", [[], ["unshare", "--mount"]], ids=["host", "container"])
+def test_stat_through_a_link_on_a_submount_has_the_current_link_count(
+    mounted_directories: tuple[Path, Path], prefix: list[str]
+) -> None:
+    script = """
+import os, subprocess, sys
+first, second = sys.argv[1:]
+submount = f"{first}/sub mount"
+os.mkdir(submount)
+os.stat(submount)  # The mount reads the table of mount points before its change.
+subprocess.run(["mount", "-t", "tmpfs", "none", submount], check=True)
+try:
+    os.symlink(first, f"{submount}/absolute")
+    os.symlink("..", f"{submount}/relative")
+    os.chdir(submount)
+    for index, path in enumerate(5 * [f"{submount}/absolute", f"{submount}/relative", "relative"]):
+        for _ in range(5):
+            os.stat(path)
+        os.mkdir(f"{second}/{index}")
+        assert os.stat(path).st_nlink == os.stat(second).st_nlink, path
+finally:
+    subprocess.run(["umount", "--lazy", submount], check=True)
+"""
+    subprocess.run([*prefix, sys.executable, "-c", script, *mounted_directories], check=True)

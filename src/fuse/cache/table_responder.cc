@@ -67,12 +67,8 @@ bool TableResponder::FindReply(std::string_view message, bool may_block, TableRe
     query.creates_no_file = !MayCreateFile(*call);
     std::string path;
     reply.needs_path = header.opcode == FUSE_GETATTR && IsStatByPath(*call);
-    if (reply.needs_path && may_block) {
-      path = ReadAbsolutePath(inspector_, thread_id, *call);
-      const std::string& prefix = mount_point_.native();
-      if (path.starts_with(prefix) && path[prefix.size()] == '/')
-        query.stat_path = std::string_view(path).substr(prefix.size() + 1);
-    }
+    if (reply.needs_path && may_block)
+      query.stat_path = path = ReadPathInMount(inspector_, thread_id, *call, mount_point_);
     outcome = table_.FindReply(query, reply);
   }
   if (outcome != ReplyTable::Outcome::kHit) return false;

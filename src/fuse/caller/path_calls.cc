@@ -9,6 +9,7 @@
 #include <cstdio>
 #include <filesystem>
 
+#include "fuse/caller/mount_table.h"
 #include "fuse/ops/request.h"
 
 namespace epochfs::fuse {
@@ -162,27 +163,31 @@ bool IsStatByPath(const SystemCall& call) {
   return call.number == SYS_newfstatat || call.number == SYS_statx;
 }
 
-std::string ReadAbsolutePath(CallerInspector& inspector, pid_t thread_id, const SystemCall& call) {
+std::string ReadPathInMount(CallerInspector& inspector, pid_t thread_id, const SystemCall& call,
+                            const std::string& mount_point) {
   std::string path = ReadPath(inspector, thread_id, call.arguments[1]);
-  if (path.starts_with('/')) return path;
-  std::string start = inspector.ReadDescriptorPath(thread_id, static_cast<int>(call.arguments[0]));
-  if (!start.empty() && !start.ends_with('/')) start += '/';
-  return std::move(start) + path;
+  if (!path.starts_with('/')) {
+    const int descriptor = static_cast<int>(call.arguments[0]);
+    path = std::filesystem::path(inspector.ReadDescriptorPath(thread_id, descriptor)) / path;
+  }
+  if (!path.starts_with(mount_point + '/')) return "";
+  // The table of mount points has only normal paths.
+  if (path.contains("//") || FindMountPoint(thread_id, path) != mount_point) return "";
+  return path.substr(mount_point.size() + 1);
 }
 
 Task<bool> IsStatOfDescendant(Request& request, InodeId directory, const SystemCall& call) {
   MountState& mount = request.mount();
   // A link that the kernel has followed back to `directory` may have been removed since.
   if (!IsStatByPath(call) || request.thread().has_found_symlink) co_return false;
-  const std::filesystem::path path = co_await ComputeOnWorker(
-      mount.path_readers,
-      std::bind_front(ReadAbsolutePath, std::ref(request.inspector()), request.thread_id(), call));
+  const std::filesystem::path names = co_await ComputeOnWorker(
+      mount.path_readers, std::bind_front(ReadPathInMount, std::ref(request.inspector()),
+                                          request.thread_id(), call, mount.mount_point.native()));
   // The request for the result directly follows the lookup of the last name. Renames since then may
-  // have made `directory` an ancestor of `path`.
-  if (path.filename() == request.thread().found_directory_name) co_return false;
-  // The start of `path` is the kernel's name of a descriptor, which a remote move may have
+  // have made `directory` an ancestor of `names`.
+  if (names.filename() == request.thread().found_directory_name) co_return false;
+  // `names` can start with the kernel's name of a descriptor, which a remote move may have
   // outdated.
-  const std::filesystem::path names = path.lexically_relative(mount.mount_point);
   const auto is_special = [](const auto& name) {
     return name.empty() || name == "." || name == "..";
   };

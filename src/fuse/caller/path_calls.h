@@ -30,8 +30,10 @@ Task<bool> IsCreatingName(CallingThread& request, std::string_view name);
 Task<bool> MayResolveParentEntry(CallingThread& request, const SystemCall& call);
 
 bool IsStatByPath(const SystemCall& call);
-// For such a call. Returns a relative path on failure. Can block on a page fault.
-std::string ReadAbsolutePath(CallerInspector& inspector, pid_t thread_id, const SystemCall& call);
+// For such a call. Returns its path relative to `mount_point`, or an empty one unless it names no
+// other file system, whose symbolic links this mount cannot see. Can block on a page fault.
+std::string ReadPathInMount(CallerInspector& inspector, pid_t thread_id, const SystemCall& call,
+                            const std::string& mount_point);
 
 // Returns true only if `call` is a stat of a path below `directory`, so that it does not return the
 // attributes of `directory`. It costs several times as much as a getattr, and waits for any page
