@@ -24,7 +24,7 @@ install(FILES ${output_directory}/mount.epochfs DESTINATION sbin)
 install(FILES epochfs@.service epochfs.target DESTINATION lib/systemd/system)
 install(FILES ../LICENSE DESTINATION share/doc/epochfs RENAME copyright)
 install(FILES ../README.md ../CHANGELOG.md ../CONTRIBUTING.md DESTINATION share/doc/epochfs)
-install(DIRECTORY monitoring DESTINATION share/epochfs)
+install(DIRECTORY monitoring samba DESTINATION share/epochfs)
 install(DIRECTORY ../docs ../examples DESTINATION share/doc/epochfs)
 
 set(CPACK_GENERATOR DEB)

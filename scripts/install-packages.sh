@@ -28,9 +28,10 @@ run_as_root env DEBIAN_FRONTEND=noninteractive apt-get -qq -o DPkg::Lock::Timeou
   install --no-install-recommends "${missing_packages[@]}"
 
 # These packages start system-wide services, but EpochFS and its tests run their own processes.
+declare -A services=([etcd-server]=etcd [prometheus]=prometheus [samba]="smbd nmbd")
 for package in "${missing_packages[@]}"; do
-  if [[ $package == etcd-server || $package == prometheus ]]; then
-    run_as_root invoke-rc.d "${package%-server}" stop
-    run_as_root update-rc.d "${package%-server}" disable
-  fi
+  for service in ${services[$package]:-}; do
+    run_as_root invoke-rc.d "$service" stop
+    run_as_root update-rc.d "$service" disable
+  done
 done

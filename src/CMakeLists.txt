@@ -36,7 +36,7 @@ add_module(feed epochfs_shard PkgConfig::libzstd)
 
 add_module(metadata epochfs_feed absl::time)
 
-add_module(client epochfs_protocol epochfs_stream)
+add_module(client epochfs_protocol epochfs_stream absl::time)
 
 add_module(fuse epochfs_client PkgConfig::fuse3 PkgConfig::liburing absl::synchronization
            absl::time)

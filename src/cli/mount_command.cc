@@ -13,6 +13,7 @@
 #include "cli/daemon.h"
 #include "client/paths.h"
 #include "client/process_options.h"
+#include "client/snapshots/snapshot_browser.h"
 #include "config/cluster_config.h"
 #include "fuse/mount.h"
 #include "runtime/metrics_server.h"
@@ -35,6 +36,7 @@ struct MountArguments {
   bool should_retain_locks = false;
   uint32_t retry_seconds = 0;
   bool are_clones_enabled = kAreClonesEnabledByDefault;
+  bool names_snapshots_by_time = false;
   std::string metrics_address;
   std::string log_path = "/dev/null";
   std::vector<std::string> options;
@@ -62,6 +64,8 @@ Status ApplyOptions(MountArguments& arguments) {
       arguments.metrics_address = value;
     } else if (option == "clones" || option == "noclones") {
       arguments.are_clones_enabled = option == "clones";
+    } else if (option == "snapshot-times") {
+      arguments.names_snapshots_by_time = true;
     } else if (name == "log-file") {
       arguments.log_path = value;
     } else if (std::ranges::count(kFstabOptions, name) == 0) {
@@ -125,6 +129,7 @@ Task<Status> RunClient(SystemRuntime& runtime, const MountArguments& arguments,
   options.data_cache_bytes = arguments.cache_size;
   options.should_retain_locks = arguments.should_retain_locks;
   Client client(pool, std::move(options));
+  if (arguments.names_snapshots_by_time) client.snapshots().UseTimesAsNames();
   CO_RETURN_IF_ERROR(co_await StartClient(runtime, client, arguments.retry_seconds * 1s));
   const Result<InodeId> root_inode = co_await ResolveSubdirectory(client, arguments.subdirectory);
   if (!root_inode) {
@@ -192,7 +197,7 @@ void AddMountCommand(Command root) {
       .AddOption(
           "-o,--options", &arguments.options,
           "Mount options, such as ro or allow_other, and config=, subdir=, log-file=, cache-size=, "
-          "retain-locks, retry-seconds=, metrics-address=, clones and noclones")
+          "retain-locks, retry-seconds=, metrics-address=, snapshot-times, clones and noclones")
       .SetOneArgumentPerUse();
 }
 

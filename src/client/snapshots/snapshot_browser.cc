@@ -64,6 +64,8 @@ SnapshotBrowser::SnapshotBrowser(InstanceSupervisor& supervisor)
 
 SnapshotBrowser::~SnapshotBrowser() = default;
 
+void SnapshotBrowser::UseTimesAsNames() { state_->cache.catalog.UseTimesAsNames(); }
+
 Task<Result<FoundNode>> SnapshotBrowser::FindList(InodeId directory) {
   return state_->RunOnList(directory, &SnapshotList::Find);
 }

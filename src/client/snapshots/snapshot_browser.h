@@ -20,6 +20,10 @@ class SnapshotBrowser {
   explicit SnapshotBrowser(InstanceSupervisor& supervisor);
   ~SnapshotBrowser();
 
+  // Names each snapshot by its time, as Samba expects: "@GMT-2027.01.10-06.00.00". Further ones of
+  // the same second are "id-N". Call it before any other method.
+  void UseTimesAsNames();
+
   // Returns the snapshot list of a live `directory` that has no entry of that name. Fails with
   // kNotFound for a directory that is in no snapshot, so that programs which copy a real
   // `.snapshots` into a new tree see no conflict. The root has a list from feature level 2 on.

@@ -1,10 +1,25 @@
 #include "client/snapshots/snapshot_catalog.h"
 
+#include <absl/container/flat_hash_set.h>
+#include <absl/time/time.h>
+
 #include <algorithm>
 
 #include "client/requests.h"
 
 namespace epochfs {
+namespace {
+
+void ReplaceNamesWithTimes(pb::FindSnapshotsResponse& listing) {
+  absl::flat_hash_set<std::string> names;
+  for (pb::Snapshot& snapshot : *listing.mutable_snapshots()) {
+    const std::string name = absl::FormatTime(
+        "@GMT-%Y.%m.%d-%H.%M.%S", absl::FromUnixNanos(snapshot.time_ns()), absl::UTCTimeZone());
+    snapshot.set_name(names.insert(name).second ? name : fmt::format("id-{}", snapshot.id()));
+  }
+}
+
+}  // namespace
 
 Task<Result<SnapshotCatalog::Listing>> SnapshotCatalog::FetchListing(ClientInstance& instance) {
   // The callers that wait here share the next request.
@@ -17,6 +32,7 @@ Task<Result<SnapshotCatalog::Listing>> SnapshotCatalog::FetchListing(ClientInsta
   // A server of 0.2.0 lacks the method, and its cluster has no snapshots.
   if (HasErrorCode(reply, ErrorCode::kUnsupported)) reply = Reply<pb::FindSnapshotsResponse>();
   CO_RETURN_IF_ERROR(reply);
+  if (uses_times_as_names_) ReplaceNamesWithTimes(reply->message);
   expiry_ = reply->stamp.start_time + Duration(reply->message.lease_ns());
   listing_request_number_ = request_number;
   co_return listing_ = std::make_shared<pb::FindSnapshotsResponse>(std::move(reply->message));

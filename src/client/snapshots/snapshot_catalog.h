@@ -20,8 +20,11 @@ class SnapshotCatalog {
   Task<Result<uint32_t>> GetSlot(ClientInstance& instance, uint64_t snapshot_id);
   // Call when a server has refused a read, which the deletion of its snapshot may explain.
   void ExpireLease() { expiry_ = TimePoint::min(); }
+  // See SnapshotBrowser::UseTimesAsNames.
+  void UseTimesAsNames() { uses_times_as_names_ = true; }
 
  private:
+  bool uses_times_as_names_ = false;
   Listing listing_;
   uint64_t request_count_ = 0;
   uint64_t listing_request_number_ = 0;

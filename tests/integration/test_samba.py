@@ -1,0 +1,192 @@
+"""Samba on a mount, with the configuration that the package ships."""
+
+import os
+import re
+import signal
+import socket
+import subprocess
+import tempfile
+from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager, suppress
+from dataclasses import dataclass
+from pathlib import Path
+
+import pytest
+
+from harness import Cluster, Mount, wait_until
+from harness.program import REPOSITORY_DIRECTORY
+
+MIB = 1 << 20
+CLIENT_WINDOW_SIZE = 16 * MIB  # smbclient reads further input only as its writes are acknowledged.
+STATE_SETTINGS = [
+    *(f"{name} directory" for name in ("lock", "state", "cache", "pid")),
+    *(f"{name} dir" for name in ("private", "ncalrpc")),
+]
+CONFIG = """\
+[global]
+interfaces = 127.0.0.1
+bind interfaces only = yes
+smb ports = {port}
+disable netbios = yes
+load printers = no
+log file = {log_path}
+{state_settings}
+[incoming]
+path = {share_path}
+read only = no
+include = {include_path}
+"""
+
+
+@dataclass(frozen=True)
+class Gateway:
+    mount: Mount
+    server: subprocess.Popen[bytes]
+    client_command: list[str]
+
+    def run_client(self, commands: str, data: bytes = b"") -> subprocess.CompletedProcess[bytes]:
+        return subprocess.run(
+            [*self.client_command, commands], input=data, capture_output=True, timeout=600
+        )
+
+    def kill_server(self) -> None:
+        with suppress(ProcessLookupError):
+            os.killpg(self.server.pid, signal.SIGKILL)
+
+
+@contextmanager
+def start_gateway(cluster: Cluster) -> Iterator[Gateway]:
+    mount = cluster.mount("-o", "snapshot-times")
+    (mount / "incoming").mkdir(exist_ok=True)
+    (mount / "incoming").chmod(0o777)
+    directory = Path(tempfile.mkdtemp(dir=cluster.directory))
+    directory.chmod(0o755)
+    with socket.create_server(("127.0.0.1", 0)) as unused_socket:
+        port = unused_socket.getsockname()[1]
+    config_path = directory / "smb.conf"
+    config_path.write_text(
+        CONFIG.format(
+            port=port,
+            log_path=cluster.log_directory / f"smbd-{port}.log",
+            state_settings="\n".join(
+                f"{name} = {directory / name.split()[0]}" for name in STATE_SETTINGS
+            ),
+            share_path=mount / "incoming",
+            include_path=REPOSITORY_DIRECTORY / "packaging/samba/share.conf",
+        )
+    )
+    for name in STATE_SETTINGS:
+        (directory / name.split()[0]).mkdir()
+    subprocess.run(
+        ["smbpasswd", "-c", config_path, "-sa", "nobody"], input=b"secret\nsecret\n", check=True
+    )
+    # smbd starts its own process group, and exits when the pipe to its standard input closes.
+    with subprocess.Popen(["/usr/sbin/smbd", "-Fs", config_path], stdin=subprocess.PIPE) as server:
+        command = ["smbclient", "//127.0.0.1/incoming", "-s", str(config_path), "-p", str(port)]
+        gateway = Gateway(mount, server, [*command, "-t", "300", "-U", "nobody%secret", "-c"])
+        try:
+            wait_until(lambda: gateway.run_client("ls").returncode == 0, "smbd serves the share")
+            yield gateway
+        finally:
+            gateway.kill_server()
+
+
+def inject_fault(cluster: Cluster, gateway: Gateway, fault: str) -> None:
+    if fault == "evict":
+        cluster.run("client", "evict", *cluster.list_instance_ids(gateway.mount.path))
+    else:
+        gateway.mount.process.kill()
+        if fault == "kill-host":
+            gateway.kill_server()
+
+
+def list_equal_blocks(path: Path, expected: bytes) -> set[int]:
+    """Return their offsets. Samba applies the concurrent writes of one file in any order."""
+    content = path.read_bytes()
+    return {
+        offset
+        for offset in range(0, len(expected), MIB)
+        if content[offset:offset + MIB] == expected[offset:offset + MIB]
+    }
+
+
+@pytest.mark.parametrize("fault", ["kill-host", "kill-mount", "evict"])
+def test_acknowledged_writes_survive_the_gateway(cluster: Cluster, fault: str) -> None:
+    share = cluster.mount() / "incoming"
+    acknowledged_contents: dict[str, bytes] = {}
+    content = os.urandom(CLIENT_WINDOW_SIZE + 8 * MIB)
+    with start_gateway(cluster) as gateway, ThreadPoolExecutor() as executor:
+
+        def upload_files(prefix: str) -> None:
+            for index in range(15):
+                name, data = f"{prefix}-{index}", os.urandom(1 + index * 100_000)
+                if gateway.run_client(f"put - {name}", data).returncode == 0:
+                    acknowledged_contents[name] = data
+
+        # This upload stays open, as an instrument's does, and nothing flushes it.
+        with subprocess.Popen(
+            [*gateway.client_command, f"iosize {MIB}; put - open"], stdin=subprocess.PIPE
+        ) as open_upload:
+            assert open_upload.stdin is not None
+            open_upload.stdin.write(content)
+            written_offsets = list_equal_blocks(share / "open", content)
+            assert len(written_offsets) >= 7
+            uploads = [executor.submit(upload_files, prefix) for prefix in "abc"]
+            wait_until(lambda: len(acknowledged_contents) >= 9, "nine uploads have ended")
+            inject_fault(cluster, gateway, fault)
+            open_upload.communicate(content)
+        for upload in uploads:
+            upload.result()
+
+    assert open_upload.returncode != 0
+    assert list_equal_blocks(share / "open", content) >= written_offsets
+    for name, data in acknowledged_contents.items():
+        assert (share / name).read_bytes() == data
+    with start_gateway(cluster) as replacement:
+        assert replacement.run_client("put - open", content).returncode == 0
+    assert (share / "open").read_bytes() == content
+
+
+def test_snapshots_are_previous_versions(cluster: Cluster, tmp_path: Path) -> None:
+    path = cluster.mount() / "incoming" / "run" / "sheet.csv"
+    with start_gateway(cluster) as gateway:
+        assert gateway.run_client("mkdir run; put - run/sheet.csv", b"first").returncode == 0
+        cluster.run("snapshot", "create", "first")
+        path.write_bytes(b"second")
+
+        def list_versions() -> list[str]:
+            output = gateway.run_client("allinfo run/sheet.csv").stdout.decode()
+            return sorted(re.findall(r"^@GMT-\S+", output, re.MULTILINE))
+
+        def add_snapshot_in_a_later_second() -> bool:
+            cluster.run("snapshot", "create", os.urandom(4).hex())
+            return len(list_versions()) > 1
+
+        wait_until(add_snapshot_in_a_later_second, "the file has two previous versions")
+        versions = list_versions()
+        path.unlink()
+        for version, expected in zip(versions, [b"first", b"second"], strict=True):
+            result = gateway.run_client(f"get {version}/run/sheet.csv {tmp_path}/copy")
+            assert result.returncode == 0, result.stdout
+            assert (tmp_path / "copy").read_bytes() == expected
+        assert gateway.run_client(f"put - {versions[0]}/run/sheet.csv", b"third").returncode != 0
+        assert not path.exists()
+
+    names = os.listdir(gateway.mount / ".snapshots")
+    assert len(set(names)) == len(cluster.run_json("snapshot", "list"))
+
+
+def test_two_gateways_see_each_others_changes_and_a_quota(cluster: Cluster, tmp_path: Path) -> None:
+    with start_gateway(cluster) as first, start_gateway(cluster) as second:
+        for writer, reader in [(first, second), (second, first), (first, second)]:
+            content = os.urandom(100_000)
+            assert writer.run_client("put - file", content).returncode == 0
+            assert reader.run_client(f"get file {tmp_path}/copy").returncode == 0
+            assert (tmp_path / "copy").read_bytes() == content
+        cluster.run("quota", "set", "incoming", "--bytes", "1MiB")
+
+        result = first.run_client("put - large", bytes(3 * MIB))
+
+    assert result.returncode != 0
+    assert b"NT_STATUS_DISK_FULL" in result.stdout + result.stderr
