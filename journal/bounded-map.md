@@ -25,7 +25,7 @@ group is now reactivated first, or moved to the node that lacks groups. That mad
 
 ## Results
 
-`MapGrowthTest` runs the placement logic for 365 days on 600 nodes in 20 racks. One node fails each day and a rack every 90 days, and no group ever becomes empty.
+`MapGrowthByLevelTest` runs the placement logic for 365 days on 600 nodes in 20 racks. One node fails each day and a rack every 90 days, and no group ever becomes empty.
 
 | | Start | Day 182 | Day 365 |
 | --- | --- | --- | --- |

@@ -34,6 +34,7 @@ def test_changes_end_before_the_dead_clients_eviction(unstarted_cluster: Cluster
     assert not has_lease_ended(cluster, instance_id)
     assert (survivor / "theirs").read_text() == "content"
     wait_until(lambda: has_lease_ended(cluster, instance_id), "the dead client's lease ends")
+    assert (survivor / "theirs").read_text() == "content"
 
 
 @pytest.mark.long_scenario

@@ -12,7 +12,7 @@ from pathlib import Path
 import pytest
 
 from epochfs import Client
-from harness import Cluster
+from harness import Cluster, wait_until
 from harness.program import REPOSITORY_DIRECTORY
 from harness.proxy import Proxy
 from test_altered_traffic import ENCRYPTION_SETTING, HEADER_SIZE, SIZES_OFFSET, compute_crc32c
@@ -136,4 +136,5 @@ def test_client_without_the_setting_encrypts_for_servers_that_have_it(
         streams = [bytes(stream) for group in proxy.streams.values() for stream in group]
     assert {header[3] for stream in streams for header in list_headers(stream)} == {4}
     assert not any(FILE_NAME.encode() in stream for stream in streams)
-    assert "protocol_version=3; expected 4" in read_logs(cluster)
+    message = "protocol_version=3; expected 4"
+    wait_until(lambda: message in read_logs(cluster), f"a server logs {message!r}")

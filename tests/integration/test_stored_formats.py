@@ -25,6 +25,7 @@ from stored_cluster import (
     describe_tree,
     install_stored_state,
 )
+from test_altered_traffic import ENCRYPTION_SETTING
 
 RELEASES = ["0.1.0", "7726553", "0.2.0"]
 
@@ -165,13 +166,22 @@ def test_servers_name_an_unknown_format_version(
     wait_for_log_message(cluster, log_pattern, message)
 
 
-def test_server_tells_its_protocol_version_to_a_client_of_another(shared_cluster: Cluster) -> None:
-    node = shared_cluster.get_node("map-0")
+@pytest.mark.parametrize("is_encrypted", [False, True])
+def test_server_tells_its_protocol_version_to_a_client_of_another(
+    unstarted_cluster: Cluster, is_encrypted: bool
+) -> None:
+    cluster = unstarted_cluster
+    cluster.write_small_config()
+    if not is_encrypted:
+        config = cluster.config_path.read_text()
+        cluster.config_path.write_text(config.replace(ENCRYPTION_SETTING, ""))
+    cluster.start_all()
+    node = cluster.get_node("map-0")
     host, _, port = node.address.partition(":")
     with socket.create_connection((host, int(port))) as connection:
         connection.sendall(b"EFS\x63".ljust(40, b"\0"))
-        assert connection.recv(4, socket.MSG_WAITALL) == b"EFS\x04"
-    wait_for_log_message(shared_cluster, "map-0.log", "peer has protocol_version=99; expected 3")
+        assert connection.recv(4, socket.MSG_WAITALL) == b"EFS" + bytes([4 if is_encrypted else 3])
+    wait_for_log_message(cluster, "map-0.log", "peer has protocol_version=99; expected 3")
 
 
 def test_quota_counts_a_stored_tree(cluster: Cluster) -> None:

@@ -19,8 +19,9 @@ constexpr int kMaxRoundCount = 200;
 // Every copy ends at once, and no group ever becomes empty, so none leaves the map.
 class PlacementModel {
  public:
-  PlacementModel(int node_count, int domain_count) : domain_count_(domain_count) {
-    editor_.SetFeatureLevel(kHighestFeatureLevel);
+  PlacementModel(int node_count, int domain_count, FeatureLevel level = kHighestFeatureLevel)
+      : domain_count_(domain_count) {
+    editor_.SetFeatureLevel(level);
     AddNodes(node_count);
   }
 
@@ -201,9 +202,14 @@ std::pair<double, double> GetUtilizationRange(const PlacementModel& model) {
   return {min, max};
 }
 
-TEST(MapGrowthTest, YearOfDailyFailuresAtSixHundredNodes) {
+class MapGrowthByLevelTest : public testing::TestWithParam<FeatureLevel> {};
+
+INSTANTIATE_TEST_SUITE_P(Levels, MapGrowthByLevelTest,
+                         testing::Values(FeatureLevel::kLevel1, FeatureLevel::kLevel2));
+
+TEST_P(MapGrowthByLevelTest, YearOfDailyFailuresAtSixHundredNodes) {
   constexpr int kNodeCount = 600;
-  PlacementModel model(kNodeCount, /*domain_count=*/20);
+  PlacementModel model(kNodeCount, /*domain_count=*/20, GetParam());
   const size_t initial_count = model.CountGroups();
   const size_t initial_size = model.map().SerializeSnapshot().size();
   model.WriteData(0.05);
@@ -276,10 +282,10 @@ TEST(MapGrowthTest, CodedGroupsStayBoundedAndFillNewNodes) {
   }
 }
 
-TEST(MapGrowthTest, SmallClustersReachAPlateauAndKeepGroupsOnEveryNode) {
+TEST_P(MapGrowthByLevelTest, SmallClustersReachAPlateauAndKeepGroupsOnEveryNode) {
   for (const int node_count : {4, 5, 6, 7, 12, 24}) {
     SCOPED_TRACE(fmt::format("node_count={}", node_count));
-    PlacementModel model(node_count, /*domain_count=*/node_count);
+    PlacementModel model(node_count, /*domain_count=*/node_count, GetParam());
     for (int day = 1; day <= 365; ++day) {
       model.WriteData(0.001);
       model.RunOutage({model.DrawNode()});
@@ -303,8 +309,8 @@ void TripleDataGroups(PlacementModel& model) {
   }
 }
 
-TEST(MapGrowthTest, MapAboveItsLimitStopsGrowing) {
-  PlacementModel model(/*node_count=*/24, /*domain_count=*/24);
+TEST_P(MapGrowthByLevelTest, MapAboveItsLimitStopsGrowing) {
+  PlacementModel model(/*node_count=*/24, /*domain_count=*/24, GetParam());
   TripleDataGroups(model);
   const size_t group_count = model.CountGroups();
   model.WriteData(0.1);
@@ -316,8 +322,8 @@ TEST(MapGrowthTest, MapAboveItsLimitStopsGrowing) {
   model.ExpectBalancedCounts(PoolId::kData, 0.6, 1.4);
 }
 
-TEST(MapGrowthTest, NodesAddedToAFullClusterGetWritableGroupsAboveTheLimit) {
-  PlacementModel model(/*node_count=*/24, /*domain_count=*/48);
+TEST_P(MapGrowthByLevelTest, NodesAddedToAFullClusterGetWritableGroupsAboveTheLimit) {
+  PlacementModel model(/*node_count=*/24, /*domain_count=*/48, GetParam());
   TripleDataGroups(model);
   for (const auto& [node_id, node] : model.map().nodes())
     model.editor().EditNode(node_id).set_is_full(true);
