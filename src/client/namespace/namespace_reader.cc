@@ -7,7 +7,9 @@
 #include "client/requests.h"
 #include "protocol/acl.h"
 #include "protocol/limits.h"
+#include "protocol/partition_passes.h"
 #include "protocol/permissions.h"
+#include "protocol/split_directory_methods.h"
 
 namespace epochfs {
 namespace {
@@ -21,23 +23,19 @@ uint32_t RecordUser(CachedInode& inode, uint32_t uid) {
   return inode.last_uid;
 }
 
-// Doubles with each pass over the partitions, until it spans three of them.
+// After this many passes over the partitions, removals of subdirectories must be delayed.
+constexpr int kUndelayedPassCount = 2;
+
+// Below feature level 2, the client delays them. That doubles until it spans three passes.
 uint32_t GetRemovalDelayMs(int pass_index) {
-  return pass_index < 2 ? 0 : 1U << std::min(pass_index - 1, 12);
+  return pass_index < kUndelayedPassCount ? 0 : 1U << std::min(pass_index - 1, 12);
 }
 
-// Returns the result of a pass whose link count the directory had at some time, if one is known.
-// Between two passes with equal removal counts, the link count only increases, in steps of 1.
-const pb::Attributes* FindAtomicPass(std::span<const pb::Attributes> passes) {
-  const auto get_counts = [&](size_t age) {
-    const pb::Attributes& pass = passes[passes.size() - 1 - age];
-    return std::pair(pass.subdirectory_removal_count(),
-                     pass.link_count() + pass.subdirectory_delta());
-  };
-  if (passes.size() >= 2 && get_counts(0) == get_counts(1)) return &passes.back();
-  if (passes.size() >= 3 && get_counts(0).first == get_counts(2).first)
-    return &passes[passes.size() - 2];
-  return nullptr;
+pb::Attributes SumPartitions(std::span<const InodeReference> partitions) {
+  pb::Attributes sum = partitions.front()->attributes;
+  for (const InodeReference& partition : partitions.subspan(1))
+    AddPartitionAttributes(partition->attributes, sum);
+  return sum;
 }
 
 }  // namespace
@@ -164,7 +162,9 @@ Task<Result<pb::Attributes>> NamespaceReader::GetAttributes(InodeId inode_id, Fr
                                                             uint32_t uid) {
   const InodeReference inode = cache_.GetInode(inode_id);
   uid = RecordUser(*inode, uid);
-  if (!TryUseCache(*inode, freshness))
+  const bool is_gathered =
+      inode->attributes.split_count() > 0 && freshness != Freshness::kDirectoryPermissions;
+  if (!is_gathered && !TryUseCache(*inode, freshness))
     CO_RETURN_IF_ERROR(co_await RefreshInode(*inode, freshness, uid));
   if (inode->attributes.split_count() > 0)
     co_return co_await GatherAttributes(*inode, freshness, uid);
@@ -189,8 +189,8 @@ Task<Result<std::vector<InodeReference>>> NamespaceReader::RefreshPartitions(Cac
   const auto refresh_partition =
       [&](const pb::DirectorySplit& split) -> Task<Result<DirectorySplits>> {
     CachedInode& partition = *partitions.emplace_back(cache_.GetInode(InodeId{split.partition()}));
-    bool is_cached = &partition == &directory && pass_index == 0;
-    if (!is_cached && request.removal_delay_ms() == 0)
+    bool is_cached = false;
+    if (request.removal_delay_ms() == 0)
       is_cached = co_await TryUseCacheAfterRenewal(partition, freshness);
     const DirectorySplits& splits = cache_.splits().GetSplits(partition.id);
     if (std::cmp_greater_equal(splits.size(), partition.attributes.split_count()) && is_cached) {
@@ -208,16 +208,30 @@ Task<Result<std::vector<InodeReference>>> NamespaceReader::RefreshPartitions(Cac
 Task<Result<pb::Attributes>> NamespaceReader::GatherAttributes(CachedInode& directory,
                                                                Freshness freshness, uint32_t uid) {
   if (freshness == Freshness::kDirectoryPermissions) co_return directory.attributes;
+  // The cached states are an earlier pass. A partition that has none began without subdirectories.
+  const pb::Attributes cached_pass = SumPartitions(ListCachedPartitions(directory.id));
   std::vector<InodeReference> partitions;
   std::vector<pb::Attributes> passes;
-  const pb::Attributes* result = nullptr;
-  for (int pass_index = 0; result == nullptr; ++pass_index) {
+  std::optional<pb::Attributes> result;
+  for (int pass_index = 0; !result; ++pass_index) {
+    if (pass_index == kUndelayedPassCount &&
+        context_.map_follower.map().feature_level() >= FeatureLevel::kLevel2) {
+      auto request = MakeUserRequest<pb::GatherAttributesRequest>(uid);
+      request.set_inode(ToInteger(directory.id));
+      CO_ASSIGN_OR_RETURN(
+          const auto reply,
+          co_await sessions_.GetSession(directory.id).Query(kGatherAttributes, request));
+      result = reply.message.attributes();
+      // The shard may have read a newer partition, whose clock must advance too.
+      CO_ASSIGN_OR_RETURN(partitions,
+                          co_await RefreshPartitions(directory, freshness, /*pass_index=*/0, uid));
+      break;
+    }
     CO_ASSIGN_OR_RETURN(partitions,
                         co_await RefreshPartitions(directory, freshness, pass_index, uid));
-    pb::Attributes& pass = passes.emplace_back(directory.attributes);
-    for (const InodeReference& partition : std::span(partitions).subspan(1))
-      AddPartitionAttributes(partition->attributes, pass);
-    result = FindAtomicPass(passes);
+    passes.push_back(SumPartitions(partitions));
+    if (HasSameSubdirectories(cached_pass, passes.back())) result = passes.back();
+    if (const pb::Attributes* pass = FindAtomicPass(passes)) result = *pass;
   }
   const pb::Attributes& attributes = *result;
   // A later change in any partition must get a time above the one that the caller sees.

@@ -51,13 +51,14 @@ class NamespaceReader {
   Task<> RefreshSplits(CachedInode& partition, std::string_view name, uint32_t uid);
   // Returns the attributes of `inode`, which a reply to the calling operation has updated.
   Task<pb::Attributes> WaitUntilUsable(CachedInode& inode);
-  // Returns the attributes of a split directory, whose own inode already has that `freshness`.
+  // Returns the attributes of a split directory. For kDirectoryPermissions, its own inode must
+  // already have that `freshness`.
   Task<Result<pb::Attributes>> GatherAttributes(CachedInode& directory, Freshness freshness,
                                                 uint32_t uid);
 
  private:
   absl::InlinedVector<InodeReference, 1> ListCachedPartitions(InodeId directory);
-  // Returns all partitions, starting with `directory`, which it skips in the first pass.
+  // Returns all partitions, starting with `directory`.
   Task<Result<std::vector<InodeReference>>> RefreshPartitions(CachedInode& directory,
                                                               Freshness freshness, int pass_index,
                                                               uint32_t uid);

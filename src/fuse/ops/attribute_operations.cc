@@ -15,8 +15,9 @@ namespace {
 
 // The C library sizes the buffer of readdir by st_blksize, and each read takes the lock.
 constexpr blksize_t kContendedDirectoryIoSize = 512 * kKiB;
-// After this time, a stat whose path is still unread also fetches the directory's times.
-constexpr Duration kTimesFetchDelay = 20ms;
+// After this time, a stat whose path is still unread also fetches the directory's times. A mount
+// that only lacks CPU time must not reach it, or it would add requests when it is overloaded.
+constexpr Duration kTimesFetchDelay = 200ms;
 
 // Call after KernelSizes::PrepareAttributesReply. Returns false if the kernel no longer waits.
 bool SendAttributes(Request& request, KernelNode node, const pb::Attributes& attributes) {

@@ -14,6 +14,7 @@
 #include "protocol/inspection_methods.h"
 #include "protocol/metadata_methods.h"
 #include "protocol/snapshot_methods.h"
+#include "protocol/split_directory_methods.h"
 
 namespace epochfs {
 namespace {
@@ -46,6 +47,10 @@ void NamespaceService::RegisterMethods(const ShardRoutes<NamespaceService>& rout
   routes.Add(metadata_methods::kSetXattr, &NamespaceService::SetXattr);
   routes.Select(&NamespaceService::attributes_)
       .Add(metadata_methods::kGetXattr, &AttributeService::GetXattr);
+
+  const auto gatherer = routes.Select(&NamespaceService::gatherer_);
+  gatherer.Add(kGatherAttributes, &AttributeGatherer::GatherAttributes);
+  gatherer.Add(kReadPartition, &AttributeGatherer::ReadPartition);
 
   const auto inspection = routes.Select(&NamespaceService::inspection_);
   inspection.Add(kListInodes, &InspectionService::ListInodes);

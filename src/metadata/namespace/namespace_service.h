@@ -1,6 +1,7 @@
 #pragma once
 
 #include "metadata/allowances/allowance_table.h"
+#include "metadata/namespace/attribute_gatherer.h"
 #include "metadata/namespace/attribute_service.h"
 #include "metadata/namespace/directory_placement.h"
 #include "metadata/namespace/directory_reader.h"
@@ -55,6 +56,7 @@ class NamespaceService {
   ListingCache listings_{context_.listing_budget_bytes};
   DirectoryReader reader_{inodes_, capabilities_, listings_};
   AttributeService attributes_{inodes_, executor_, capabilities_, files_};
+  AttributeGatherer gatherer_{context_, inodes_, executor_};
   InspectionService inspection_{context_, inodes_, capabilities_};
   StepExecutor steps_{inodes_, files_, listings_};
   DirectoryPlacement placement_{context_};

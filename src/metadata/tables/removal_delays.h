@@ -6,8 +6,8 @@
 
 namespace epochfs {
 
-// Delays the removal of subdirectories from a partition, so that a client can read all partitions
-// of a directory without one. The client verifies that itself, so a delay may be lost.
+// Delays the removal of subdirectories from a partition, so that a reader can read all partitions
+// of a directory without one. The reader verifies that itself, so a delay may be lost.
 class RemovalDelays {
  public:
   // Also bounds the sum of a delay and its extensions.
@@ -23,11 +23,17 @@ class RemovalDelays {
     delays_.Store(partition, delay);
   }
 
+  void EndDelay(InodeId partition) {
+    if (!delays_.Find(partition)) return;
+    delays_.Store(partition, {});
+    delay_ended_.NotifyAll();
+  }
+
   // Fails with kRetry during a delay.
   Status CheckNotDelayed(Transaction& transaction, InodeId partition) {
     const std::optional<Delay> delay = delays_.Find(partition);
     if (!delay || delay->end_time <= runtime_.GetTime()) return {};
-    return transaction.RetryAfter(runtime_.Sleep(delay->end_time - runtime_.GetTime()));
+    return transaction.RetryAfter(WaitForEnd(delay->end_time - runtime_.GetTime()));
   }
 
  private:
@@ -36,7 +42,16 @@ class RemovalDelays {
     TimePoint end_time;
   };
 
+  Task<> WaitForEnd(Duration timeout) {
+    const auto wait_for_notification = [this]() -> Task<bool> {
+      co_await delay_ended_.Wait();
+      co_return true;
+    };
+    co_await runtime_.RunWithTimeout(wait_for_notification(), timeout);
+  }
+
   Runtime& runtime_;
+  Condition delay_ended_;
   GenerationalMap<InodeId, Delay, 3'500> delays_;
 };
 

@@ -394,6 +394,56 @@ TEST(DirectorySplitTest, OnlyManyWritersSplitADirectoryBeforeItIsBusy) {
   EXPECT_EQ(CountSplitsUnderModerateLoad(/*client_count=*/48, S_IFDIR), 0);
 }
 
+TEST(DirectorySplitTest, StatOfASlowClientIsExactAndBarelyDelaysRemovals) {
+  for (const uint64_t seed : GetTestSeeds(3)) {
+    SplitFixture fixture(seed);
+    fixture.CompleteSplits();
+    const pb::Attributes directory = fixture.GetAttributes("/a");
+    const InodeId directory_id{directory.inode()};
+    Simulator& simulator = fixture.simulator();
+    Client& reader = *fixture.clients()[0];
+    Client& writer = *fixture.clients()[1];
+    simulator.network().SetLinkFaults(fixture.cluster().GetClientProcess(reader),
+                                      {.max_extra_latency = 300ms});
+    Duration max_removal_duration{};
+    TaskScope changes;
+    changes.Spawn([&]() -> Task<> {
+      for (int count = 0;; ++count) {
+        const std::string name = fmt::format("subdirectory-{}", count);
+        CO_ASSERT_OK(co_await writer.MakeNode({}, directory_id, name, S_IFDIR | 0755, 0));
+        const Duration start_time = simulator.elapsed();
+        CO_ASSERT_OK(co_await writer.RemoveDirectory({}, directory_id, name));
+        max_removal_duration = std::max(max_removal_duration, simulator.elapsed() - start_time);
+      }
+    });
+    for (int count = 0; count < 3; ++count) {
+      ASSERT_OK_AND_ASSIGN(const auto attributes,
+                           simulator.Run(reader.GetAttributes(directory_id)));
+      EXPECT_THAT(attributes.link_count() - directory.link_count(), testing::AnyOf(0, 1));
+    }
+    EXPECT_GT(simulator.GetTracePointCount("directory.attributes_gathered"), 0);
+    EXPECT_LT(max_removal_duration, 50ms);
+  }
+}
+
+TEST(DirectorySplitTest, StatTakesOneRoundTripWhileOnlyFilesChange) {
+  constexpr Duration kLatency = 100ms;
+  SplitFixture fixture;
+  fixture.CompleteSplits();
+  const InodeId directory_id = fixture.GetInodeId("/a");
+  Simulator& simulator = fixture.simulator();
+  Client& reader = *fixture.clients()[0];
+  ASSERT_OK(simulator.Run(reader.GetAttributes(directory_id)));
+  ASSERT_OK(simulator.Run(ExecuteOperation(*fixture.clients()[1], {}, MakeFile("/a/new"))));
+  simulator.network().SetLinkFaults(fixture.cluster().GetClientProcess(reader),
+                                    {.max_extra_latency = kLatency});
+  for (int count = 0; count < 20; ++count) {
+    const Duration start_time = simulator.elapsed();
+    ASSERT_OK(simulator.Run(reader.GetAttributes(directory_id)));
+    EXPECT_LT(simulator.elapsed() - start_time, 2 * kLatency + 10ms);
+  }
+}
+
 TEST(DirectorySplitTest, RenamesOfSubdirectoriesNeverChangeTheLinkCount) {
   for (const uint64_t seed : GetTestSeeds(3)) {
     SplitFixture fixture(seed);
