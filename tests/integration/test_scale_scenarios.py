@@ -81,6 +81,25 @@ def test_checker_and_stopped_consumers_read_the_backlog(cluster: Cluster, tmp_pa
     assert summary["histories"][0]["operation_count"] > 0
 
 
+def test_shared_files_times_every_phase(cluster: Cluster, tmp_path: Path) -> None:
+    options = ("--mounts", 2, "--warmup", 0, "--seconds", 2, "--no-checker")
+    run_scenario(cluster, tmp_path / "shared", "shared-files", *options)
+    report = json.loads((tmp_path / "shared" / "localhost" / "report.json").read_text())
+    for phase in ("reads", "program_starts", "slowest_log_polls"):
+        assert report[phase]["call_count"] == 2
+    assert report["directory_chown"]["call_count"] == 5
+
+
+def test_time_table_covers_calls_machines_and_servers(cluster: Cluster, tmp_path: Path) -> None:
+    options = ["--clients", "0", "--mounts", "2", "--warmup", "0", "--seconds", "3", "--no-checker"]
+    options += ["--time-table", "--no-profile", "--bench-options=--rate 40"]
+    run_scenario(cluster, tmp_path / "job", "main-job", *options)
+    report_path = tmp_path / "job" / "localhost" / "report.json"
+    tables = subprocess.check_output([SCRIPT, "time-table", report_path], text=True)
+    for row in ("Failed calls, wrong answers, failed checks | 0, 0, 0", "| rename |", "Create "):
+        assert row in tables, tables
+
+
 def test_main_job_runs_through_mounts_beside_a_separate_coordinator(
     cluster: Cluster, tmp_path: Path
 ) -> None:

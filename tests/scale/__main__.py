@@ -48,6 +48,7 @@ def parse_arguments(arguments: Sequence[str]) -> argparse.Namespace:
     add_option("--node-audit", type=Path, help="the EPOCHFS_AUDIT_DIRECTORY of this host's nodes")
     add_option("--keep-backlog", action="store_true", help="feed-cost: after feed-backlog")
     add_option("--time-table", action="store_true", help="main-job: measure for `time-table`")
+    add_option("--no-profile", action="store_true", help="--time-table without perf and tcpdump")
     add_option("--no-checker", action="store_true", help="do not run the promise checker")
     return parser.parse_args(arguments)
 

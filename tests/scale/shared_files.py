@@ -1,7 +1,11 @@
 """The cost of files that the mounts of all hosts use at the same time."""
 
 import os
+import shutil
+import subprocess
+import sys
 import time
+from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from statistics import median
@@ -58,6 +62,14 @@ def time_read(path: Path, expected_content: bytes) -> float:
     return time.perf_counter() - start_time
 
 
+def time_program_start(path: Path) -> float:
+    """`path` is a copy of the Python interpreter."""
+    start_time = time.perf_counter()
+    output = subprocess.check_output([path, "-Sc", "print(6 * 7)"], env={"PYTHONHOME": "/usr"})
+    assert output == b"42\n", f"{path} printed {output!r}"
+    return time.perf_counter() - start_time
+
+
 def follow_log(path: Path, end_time: float) -> float:
     """Return the duration of the slowest poll."""
     max_duration_s = 0.0
@@ -81,37 +93,47 @@ def time_owner_changes(directory: Path) -> JsonObject:
 
 
 def run_shared_files(host: Host) -> None:
-    """--mounts mounts read one file of --count MiB, and then follow a log, for --seconds each."""
+    """--mounts mounts read --count MiB, start a program and follow a log, for --seconds each."""
     options = host.options
     content = make_content(options.count or 1)
-    read_end_time = options.start_time + options.warmup + options.seconds
-    follow_end_time = read_end_time + options.seconds
+    read_s, program_s, log_s, end_s = (options.warmup + n * options.seconds for n in range(4))
+    end_time = options.start_time + end_s
 
     def run_writer(directory: Path, unrelated_directory: Path) -> None:
-        host.sleep_until(options.warmup - 2)
-        host.report["unrelated_when_idle"] = time_creations(unrelated_directory, time.time() + 1)
-        host.sleep_until(options.warmup)
-        host.report["unrelated_beside_reads"] = time_creations(unrelated_directory, read_end_time)
-        host.sleep_until(options.warmup + options.seconds + FOLLOW_INTERVAL_S)
-        appends = host.start_thread(time_appends, directory / "log", follow_end_time - 1)
-        host.report["unrelated_beside_log"] = time_creations(unrelated_directory, follow_end_time)
+        def time_phase(name: str, phase_end_s: float) -> None:
+            phase_end_time = options.start_time + phase_end_s
+            host.report[f"unrelated_{name}"] = time_creations(unrelated_directory, phase_end_time)
+
+        host.sleep_until(read_s - 2)
+        time_phase("when_idle", read_s - 1)
+        host.sleep_until(read_s)
+        time_phase("beside_reads", program_s)
+        time_phase("beside_program_starts", log_s)
+        host.sleep_until(log_s + FOLLOW_INTERVAL_S)
+        appends = host.start_thread(time_appends, directory / "log", end_time - 1)
+        time_phase("beside_log", end_s)
         host.report["log_appends"] = appends.result()
-        host.report["directory_chown"] = time_owner_changes(directory)
+        owner_changes = host.start_thread(time_owner_changes, directory)
+        time_phase("beside_chown", end_s + 2)
+        host.report["directory_chown"] = owner_changes.result()
 
     if host.is_coordinator:
         directories = [host.mount() / host.run_name for _ in range(2)]
         directories[0].mkdir()
         (directories[0] / "reference").write_bytes(content)
+        shutil.copy(sys.executable, directories[0] / "program")
         (directories[0] / "log").touch()
         host.start_thread(run_writer, *directories)
     if host.is_client:
         paths = [host.mount() / host.run_name for _ in range(options.mounts // host.part_count)]
+        phases: dict[str, tuple[float, Callable[[Path], float]]] = {
+            "reads": (read_s, lambda path: time_read(path / "reference", content)),
+            "program_starts": (program_s, lambda path: time_program_start(path / "program")),
+            "slowest_log_polls": (log_s, lambda path: follow_log(path / "log", end_time)),
+        }
         with ThreadPoolExecutor(len(paths)) as executor:
-            host.sleep_until(options.warmup)
-            durations = executor.map(lambda path: time_read(path / "reference", content), paths)
-            host.report["reads"] = describe_durations(list(durations))
-            host.sleep_until(options.warmup + options.seconds)
-            durations = executor.map(lambda path: follow_log(path / "log", follow_end_time), paths)
-            host.report["slowest_log_polls"] = describe_durations(list(durations))
+            for name, (start_s, time_mount) in phases.items():
+                host.sleep_until(start_s)
+                host.report[name] = describe_durations(list(executor.map(time_mount, paths)))
     # The mounts keep their sessions until the owner has changed.
-    host.sleep_until(options.warmup + 2 * options.seconds + 5)
+    host.sleep_until(end_s + 5)

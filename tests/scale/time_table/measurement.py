@@ -19,6 +19,7 @@ def measure_time(host: Host) -> Iterator[None]:
         "name": host.options.host or "localhost",
         "roles": sorted({node.role for node in nodes} | ({"client"} if host.is_client else set())),
     }
+    host.report |= {"packets": {}, "profile": {"activities": {}, "symbols": {}}}
     profile_path = host.output_directory / "perf.data"
 
     def profile_warmup() -> dict[int, str]:
@@ -30,10 +31,11 @@ def measure_time(host: Host) -> Iterator[None]:
     stop_event = threading.Event()
     with ThreadPoolExecutor() as executor:
         timeline = executor.submit(record_timeline, host, stop_event)
-        process_groups = executor.submit(profile_warmup)
+        process_groups = None if host.options.no_profile else executor.submit(profile_warmup)
         try:
             yield
         finally:
             stop_event.set()
     timeline.result()
-    host.report["profile"] |= summarize_profile(profile_path, process_groups.result())
+    if process_groups:
+        host.report["profile"] |= summarize_profile(profile_path, process_groups.result())

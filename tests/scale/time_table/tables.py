@@ -13,6 +13,7 @@ Rows = Iterator[Sequence[object]]
 REPLICA_COUNT = 3
 LAST_HOST_COUNT = 4
 MIN_STALL_S = 1
+STEAL_GROUP_PERCENT = 10
 MIN_REQUESTS_PER_FILE = 0.03
 PROCESS_GROUPS = ("mount", "load", "metadata", "storage", "map", "etcd", "kernel", "other")
 SERVER_HISTOGRAMS = (
@@ -69,9 +70,10 @@ def describe_result(run: Run) -> Rows:
     yield "Longest stall, verification included (s)", total["max_ms"] / 1000
     yield "Feed lag: p99 (ms)", tuple(row["lag"]["p99_ms"] for row in total["consumers"])
     yield "Epochs a minute", total["epochs_per_minute"]
-    yield "Start of the profile in the job (s)", (
-        median(host.report["profile"]["start_time"] for host in run.hosts) - run.start_time
-    )
+    if "start_time" in run.hosts[0].report["profile"]:
+        yield "Start of the profile in the job (s)", (
+            median(host.report["profile"]["start_time"] for host in run.hosts) - run.start_time
+        )
     yield "Failed calls, wrong answers, failed checks", (
         total["error_count"],
         total["verify_failure_count"],
@@ -171,12 +173,15 @@ def describe_machine_time(run: Run) -> Rows:
         samples = sum((row for group, row in counts.items() if group != "other"), Counter[str]())
         samples["user" if role == "all" else "network"] += counts["other"].total()
         busy_count = samples.total() - samples["idle"]
-        sending, disk = (samples[name] / busy_count for name in ("network", "disk"))
-        cores = [share * sums["busy_cores"] for share in (1 - sending - disk, sending, disk)]
-        cores += [sums["cpu.iowait"], sums["cpu.idle"], sums["cpu.steal"]]
+        busy = sums["busy_cores"] / core_count
+        busy_cells = [f"{format_share(busy)} with the next two", "", ""]
+        if busy_count:
+            sending, disk = (samples[name] / busy_count for name in ("network", "disk"))
+            busy_cells = [format_share(busy * n) for n in (1 - sending - disk, sending, disk)]
         yield (
             f"{len(hosts)} {role}",
-            *(format_share(value / core_count) for value in cores),
+            *busy_cells,
+            *(format_share(sums[f"cpu.{n}"] / core_count) for n in ("iowait", "idle", "steal")),
             *(
                 format_spread(run.rates[host.name][name] for host in hosts)
                 for name in ("busy", "steal", "pressure.cpu", "disk.busy")
@@ -192,13 +197,16 @@ def describe_processes(run: Run) -> Rows:
         for group in PROCESS_GROUPS:
             cores = sums[f"process.{group}.user"] + sums[f"process.{group}.system"]
             sample_count = sum(counts[group][name] for name in activities)
-            if cores > 0.02 * sums["busy_cores"] and sample_count:
+            if cores > 0.02 * sums["busy_cores"]:
                 yield (
                     f"{role}, {group}",
                     1000 * cores / run.files_per_s,
                     1000 * sums[f"process.{group}.runnable"] / run.files_per_s,
                     sums[f"process.{group}.switches"] / run.files_per_s,
-                    *(format_share(counts[group][name] / sample_count) for name in activities),
+                    *(
+                        format_share(counts[group][name] / sample_count) if sample_count else ""
+                        for name in activities
+                    ),
                 )
 
 
@@ -261,6 +269,21 @@ def describe_last_hosts(run: Run) -> Rows:
         )
 
 
+def describe_steal_groups(run: Run) -> Rows:
+    yield "Steal of a client host", "Hosts", "Their p99 (ms): median, most", "Longest stall (s)"
+    groups = defaultdict(list)
+    for host in run.clients:
+        groups[int(100 * run.rates[host.name]["steal"]) // STEAL_GROUP_PERCENT].append(host.bench)
+    for index, results in sorted(groups.items()):
+        latencies = [float(result["p99_ms"]) for result in results]
+        yield (
+            f"{index * STEAL_GROUP_PERCENT} to {(index + 1) * STEAL_GROUP_PERCENT}%",
+            len(results),
+            (median(latencies), max(latencies)),
+            max(result["max_ms"] for result in results) / 1000,
+        )
+
+
 def describe_stalls(run: Run) -> Rows:
     """Each host reports only its 100 slowest calls."""
     yield (
@@ -311,5 +334,6 @@ TABLES = (
     describe_requests,
     describe_shard_balance,
     describe_last_hosts,
+    describe_steal_groups,
     describe_stalls,
 )
