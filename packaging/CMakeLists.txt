@@ -25,7 +25,7 @@ install(FILES epochfs@.service epochfs.target DESTINATION lib/systemd/system)
 install(FILES ../LICENSE DESTINATION share/doc/epochfs RENAME copyright)
 install(FILES ../README.md ../CHANGELOG.md ../CONTRIBUTING.md DESTINATION share/doc/epochfs)
 install(DIRECTORY monitoring samba DESTINATION share/epochfs)
-install(DIRECTORY ../docs ../examples DESTINATION share/doc/epochfs)
+install(DIRECTORY ../docs ../examples ../journal DESTINATION share/doc/epochfs)
 
 set(CPACK_GENERATOR DEB)
 set(CPACK_STRIP_FILES ON)

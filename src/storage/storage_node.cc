@@ -165,7 +165,7 @@ class NodeInstance {
         ErrorCode::kInvalidArgument,
         "`map restore` took an outdated copy: it had epoch={} and omitted this node, whose "
         "data_directory={} has records up to epoch={}; restore the map again (see \"Loss of etcd\" "
-        "in administration.md), or create the file {} to accept the loss of these records",
+        "in recovery.md), or create the file {} to accept the loss of these records",
         source_epoch, server_options_.data_directory, epoch, GetAdoptionMarkerPath());
   }
 

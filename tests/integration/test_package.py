@@ -10,6 +10,7 @@ from pathlib import Path
 import pytest
 
 from harness import Cluster
+from harness.links import find_broken_links
 from harness.program import REPOSITORY_DIRECTORY, Argument, make_environment
 
 pytestmark = pytest.mark.package
@@ -97,3 +98,9 @@ def test_wheel_runs_the_documented_example_and_registers_with_fsspec(
 
 def test_man_page_describes_nested_commands(prefix: Path) -> None:
     assert "epochfs feed ack" in run_command("zcat", prefix / "share/man/man1/epochfs.1.gz")
+
+
+def test_packaged_pages_link_only_to_packaged_files(prefix: Path) -> None:
+    pages = list((prefix / "share/doc/epochfs").rglob("*.md"))
+    assert pages
+    assert find_broken_links(pages) == []

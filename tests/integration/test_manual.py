@@ -1,0 +1,16 @@
+"""The manual's and the journal's links and indexes."""
+
+from harness.links import find_broken_links
+from harness.program import REPOSITORY_DIRECTORY
+
+
+def test_every_link_has_its_target() -> None:
+    patterns = ["*.md", "docs/*.md", "journal/**/*.md"]
+    pages = [page for pattern in patterns for page in REPOSITORY_DIRECTORY.glob(pattern)]
+    assert find_broken_links(pages) == []
+
+
+def test_readme_lists_every_page() -> None:
+    readme = (REPOSITORY_DIRECTORY / "README.md").read_text()
+    names = [page.name for page in REPOSITORY_DIRECTORY.glob("docs/*.md")]
+    assert [name for name in names if f"](docs/{name})" not in readme] == []
