@@ -2,6 +2,7 @@
 
 import os
 import stat
+import time
 from concurrent.futures import ThreadPoolExecutor, wait
 from pathlib import Path
 from threading import Event
@@ -9,6 +10,7 @@ from threading import Event
 import pytest
 
 from harness import Cluster
+from test_mount_directory_timeouts import MIN_LEASE_DURATION_S, fill_kernel_cache
 
 ROUND_COUNT = 12
 
@@ -125,17 +127,18 @@ def test_link_count_is_current_after_a_directory_has_replaced_its_parent(
         os.close(descriptor)
 
 
-def test_kernel_answers_nothing_while_its_mount_is_stopped(cluster: Cluster) -> None:
-    """Its client may have been evicted, so no cached entry or attribute has a grant."""
+def test_kernel_of_a_stopped_mount_answers_nothing_once_its_grants_can_have_ended(
+    cluster: Cluster,
+) -> None:
     mount = cluster.mount()
     directory = mount.path / "directory"
-    directory.mkdir()
+    (cluster.mount() / "directory").mkdir()
     with ThreadPoolExecutor() as executor:
         for _ in range(ROUND_COUNT):
-            for _ in range(5):
-                directory.stat()
+            fill_kernel_cache(mount.path, "directory")
             mount.pause()
             try:
+                time.sleep(MIN_LEASE_DURATION_S)
                 calls = [executor.submit(os.stat, path) for path in (directory, mount.path)]
                 assert not wait(calls, timeout=0.05).done
             finally:

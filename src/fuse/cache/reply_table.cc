@@ -18,7 +18,7 @@ using Trace = ReplyTable::Hits::Trace;
 
 // One grant on a directory covers any number of missing names.
 constexpr size_t kMaxEntryCount = 65536;
-constexpr uint32_t kMaxInexactHitCount = 256;
+constexpr uint32_t kMaxDirectoryHitCount = 256;
 
 absl::string_view ToKey(std::string_view name) { return {name.data(), name.size()}; }
 
@@ -86,8 +86,7 @@ Outcome ReplyTable::FindReply(const Query& query, TableReply& reply) {
                                                           : AnswerXattr(query, caller, reply);
   if (outcome != Outcome::kHit) return outcome;
   ++caller.hits.count;
-  if (caller.hits.trace != Trace::kUnchanged)
-    caller.follows_lookup = caller.hits.trace == Trace::kLastLookup;
+  if (caller.hits.trace == Trace::kEmpty) caller.follows_lookup = false;
   if (!std::exchange(caller.is_listed, true)) threads_with_hits_.push_back(thread_id);
   reply.unsent_guard = CountUnsentReply(thread_id);
   return Outcome::kHit;
@@ -95,16 +94,16 @@ Outcome ReplyTable::FindReply(const Query& query, TableReply& reply) {
 
 Outcome ReplyTable::AnswerGetattr(const Query& query, Caller& caller, TableReply& reply) const {
   const InodeRow* const row = FindInode(query.header.nodeid, query.time);
-  if (row == nullptr || row->is_held) return Outcome::kMiss;
-  if (!row->is_exact) {
-    if (row->inexact_hit_count == kMaxInexactHitCount) return Outcome::kMiss;
-    if (!query.is_permission_check && !IsStatOfDescendant(query, caller))
-      return Outcome::kNeedsSystemCall;
-    ++row->inexact_hit_count;
-  }
+  if (row == nullptr || query.time >= row->expiry || row->hit_count == kMaxDirectoryHitCount)
+    return Outcome::kMiss;
+  if (!row->is_exact && !query.is_permission_check && !IsStatOfDescendant(query, caller, *row))
+    return Outcome::kNeedsSystemCall;
   SetBody(reply, fuse_attr_out{.attr = row->encoded_attributes});
   caller.hits.trace = Trace::kEmpty;
-  if (S_ISDIR(row->encoded_attributes.mode)) RecordStep(query, caller.hits);
+  if (S_ISDIR(row->encoded_attributes.mode)) {
+    ++row->hit_count;
+    RecordStep(query, caller.hits);
+  }
   return Outcome::kHit;
 }
 
@@ -118,18 +117,22 @@ Outcome ReplyTable::AnswerLookup(const Query& query, Caller& caller, TableReply&
       return Outcome::kMiss;
   }
   const InodeRow* row = nullptr;
+  // See CreateBarrier, and DirectoryTimeouts::FindRenameSources.
+  if (!query.creates_no_name && (entry->node_id == 0 || query.time < rename_check_end_time_.load()))
+    return Outcome::kNeedsSystemCall;
   if (entry->node_id == 0) {
-    if (!query.creates_no_file) return Outcome::kNeedsSystemCall;  // See CreateBarrier.
     reply.header.error = -ENOENT;
   } else {
     row = FindInode(entry->node_id, query.time);
-    if (row == nullptr) return Outcome::kMiss;
+    if (row == nullptr || (S_ISDIR(row->encoded_attributes.mode) && !answers_directory_lookups_))
+      return Outcome::kMiss;
     SetBody(reply, fuse_entry_out{.nodeid = row->node_id, .attr = row->encoded_attributes});
   }
   const bool is_directory = row != nullptr && S_ISDIR(row->encoded_attributes.mode);
   if (is_directory) ++lookup_counts_[row->node_id];
   caller.found_directory_name = is_directory ? query.name : "";
   caller.may_have_followed_symlink &= is_directory;
+  caller.follows_lookup = row != nullptr;
 
   Hits& hits = caller.hits;
   hits.trace = Trace::kLastLookup;
@@ -148,7 +151,7 @@ Outcome ReplyTable::AnswerLookup(const Query& query, Caller& caller, TableReply&
 
 Outcome ReplyTable::AnswerXattr(const Query& query, Caller& caller, TableReply& reply) const {
   const InodeRow* const row = FindInode(query.header.nodeid, query.time);
-  if (row == nullptr || row->is_held) return Outcome::kMiss;
+  if (row == nullptr || query.time >= row->expiry) return Outcome::kMiss;
   const pb::Attributes& attributes = row->attributes;
   if (IsAclName(query.name)) {
     if (!row->allows_acl_replies) return Outcome::kMiss;
@@ -180,7 +183,8 @@ Outcome ReplyTable::AnswerXattr(const Query& query, Caller& caller, TableReply& 
 
 // Without a symbolic link or a special name, a stat returns the attributes of a directory only
 // directly after the lookup of its last name. See also IsStatOfDescendant in path_calls.h.
-bool ReplyTable::IsStatOfDescendant(const Query& query, const Caller& caller) const {
+bool ReplyTable::IsStatOfDescendant(const Query& query, const Caller& caller,
+                                    const InodeRow& row) const {
   if (caller.may_have_followed_symlink) return false;
   KernelNode node = root_;
   bool is_descendant = false;
@@ -194,7 +198,7 @@ bool ReplyTable::IsStatOfDescendant(const Query& query, const Caller& caller) co
     if (entry == nullptr) return false;
     node = entry->node_id;
   }
-  return is_descendant && last_name != caller.found_directory_name;
+  return is_descendant && last_name != caller.found_directory_name && last_name != row.name;
 }
 
 void ReplyTable::RecordStep(const Query& query, Hits& hits) {
@@ -221,17 +225,21 @@ const ReplyTable::EntryRow* ReplyTable::FindEntry(KernelNode parent, std::string
   return is_valid ? &row->second : nullptr;
 }
 
-void ReplyTable::StoreAttributes(KernelNode node, ExportedAttributes exported, bool is_held,
-                                 bool allows_acl_replies) {
+void ReplyTable::StoreAttributes(KernelNode node, ExportedAttributes exported, TimePoint expiry,
+                                 bool allows_acl_replies, std::string name) {
   InodeRow row{.node_id = node.id,
                .encoded_attributes = EncodeAttributes(exported.attributes),
                .is_exact = exported.is_exact,
-               .is_held = is_held,
+               .expiry = expiry,
+               .name = std::move(name),
                .allows_acl_replies = allows_acl_replies};
   row.attributes = std::move(exported.attributes);
   const absl::MutexLock lock(&mutex_);
   lease_expiries_[ToInteger(exported.lease.shard_id)] = exported.lease.expiry;
-  inodes_.insert_or_assign(node.inode(), std::move(row));
+  InodeRow& stored_row = inodes_[node.inode()];
+  // A lookup's handler must not discard the hits that lead to a grant on the times.
+  if (!row.is_exact) row.hit_count = std::min(stored_row.hit_count, kMaxDirectoryHitCount - 1);
+  stored_row = std::move(row);
 }
 
 void ReplyTable::AllowAclReplies(KernelNode node) {
@@ -290,11 +298,11 @@ void ReplyTable::InvalidateAllRows() {
   entry_count_ = 0;
 }
 
-void ReplyTable::HoldDirectory(InodeId directory) {
+void ReplyTable::LimitDirectory(InodeId directory, TimePoint expiry) {
   const auto row = inodes_.find(directory);
-  if (row == inodes_.end() || row->second.is_held) return;
+  if (row == inodes_.end() || row->second.expiry <= expiry) return;
   const absl::MutexLock lock(&mutex_);
-  row->second.is_held = true;
+  row->second.expiry = expiry;
 }
 
 void ReplyTable::RecordReport(const pb::Attributes& attributes, uint64_t sequence) {
@@ -315,7 +323,7 @@ uint32_t ReplyTable::TakeInexactHitCount(InodeId directory) {
   const auto row = inodes_.find(directory);
   if (row == inodes_.end()) return 0;
   const absl::MutexLock lock(&mutex_);
-  return std::exchange(row->second.inexact_hit_count, 0);
+  return std::exchange(row->second.hit_count, 0);
 }
 
 void ReplyTable::EnableCaller(pid_t thread_id, const Credentials& credentials,

@@ -52,7 +52,7 @@ class ReplyTable final : public ExportObserver {
     TimePoint time;            // After the request's receipt.
     // These describe the caller's system call, and are false or empty if it was not read.
     bool is_permission_check = false;
-    bool creates_no_file = false;
+    bool creates_no_name = false;
     std::string_view stat_path;  // Relative to the mount point.
   };
   enum class Outcome : uint8_t { kHit, kMiss, kNeedsSystemCall };
@@ -88,9 +88,10 @@ class ReplyTable final : public ExportObserver {
   // The methods that invalidate a file's row also suspend the file there.
   ReadTable& read_table() { return read_table_; }
   void set_root(KernelNode root) { root_ = root; }
-  // A row that `is_held` answers only the lookups of its directory.
-  void StoreAttributes(KernelNode node, ExportedAttributes exported, bool is_held,
-                       bool allows_acl_replies);
+  // From `expiry` on, the row answers only the lookups of its directory. `name` is that of a
+  // directory's entry in the kernel.
+  void StoreAttributes(KernelNode node, ExportedAttributes exported, TimePoint expiry,
+                       bool allows_acl_replies, std::string name = {});
   void AllowAclReplies(KernelNode node);
   // `node` is 0 for a missing name.
   void StoreEntry(KernelNode parent, std::string_view name, KernelNode node, ExportLease lease);
@@ -101,13 +102,18 @@ class ReplyTable final : public ExportObserver {
   // Ignores a directory.
   void InvalidateFile(InodeId inode);
   void InvalidateAllRows();
-  void HoldDirectory(InodeId directory);
+  // Lowers the expiry of the row.
+  void LimitDirectory(InodeId directory, TimePoint expiry);
+  // These two leave more lookups to their handlers; see DirectoryTimeouts.
+  void DisableDirectoryLookups() { answers_directory_lookups_ = false; }
+  void CheckRenamesUntil(TimePoint time) { rename_check_end_time_ = time; }
   // For each ReportedAttributes::Record. Invalidates a row with another version.
   void RecordReport(const pb::Attributes& attributes, uint64_t sequence);
   // Invalidates the row of `directory`, and returns its lookups since the previous call.
   uint64_t TakeLookupCount(KernelNode directory);
   // Returns the getattr hits of `directory` that needed their system calls, since the previous
-  // call. At a limit, such requests miss, so that their handler can ask for a grant on the times.
+  // call. At a limit, a directory's getattrs miss, so that their handler can ask for a grant on the
+  // times, or give a timeout.
   uint32_t TakeInexactHitCount(InodeId directory);
 
   // Only the requests of an enabled thread are answered.
@@ -135,9 +141,10 @@ class ReplyTable final : public ExportObserver {
     pb::Attributes attributes;
     fuse_attr encoded_attributes{};
     bool is_exact = false;
-    bool is_held = false;
+    TimePoint expiry;
+    std::string name;
     bool allows_acl_replies = false;
-    mutable uint32_t inexact_hit_count = 0;
+    mutable uint32_t hit_count = 0;  // Of a directory's getattrs.
   };
   struct EntryRow {
     uint64_t parent_node_id = 0;
@@ -160,7 +167,7 @@ class ReplyTable final : public ExportObserver {
   // These two return null after the end of the row's lease.
   const InodeRow* FindInode(KernelNode node, TimePoint time) const;
   const EntryRow* FindEntry(KernelNode parent, std::string_view name, TimePoint time) const;
-  bool IsStatOfDescendant(const Query& query, const Caller& caller) const;
+  bool IsStatOfDescendant(const Query& query, const Caller& caller, const InodeRow& row) const;
   Outcome AnswerGetattr(const Query& query, Caller& caller, TableReply& reply) const;
   Outcome AnswerLookup(const Query& query, Caller& caller, TableReply& reply);
   Outcome AnswerXattr(const Query& query, Caller& caller, TableReply& reply) const;
@@ -169,6 +176,8 @@ class ReplyTable final : public ExportObserver {
   ReadTable read_table_;
   KernelNode root_ = FUSE_ROOT_ID;
   std::atomic<uint64_t> report_sequence_ = 0;
+  std::atomic<bool> answers_directory_lookups_ = true;
+  std::atomic<TimePoint> rename_check_end_time_;
   std::vector<UnsentCount> unsent_reply_counts_{1024};
   // Guards the rest. Only the event loop changes rows and adds callers, so it finds them unlocked.
   absl::Mutex mutex_;

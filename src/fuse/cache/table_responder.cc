@@ -64,7 +64,7 @@ bool TableResponder::FindReply(std::string_view message, bool may_block, TableRe
     const std::optional<SystemCall> call = ReadSystemCall(thread_id, may_block);
     if (!call) return false;
     query.is_permission_check = IsPermissionCheck(*call);
-    query.creates_no_file = !MayCreateFile(*call);
+    query.creates_no_name = !MayCreateFile(*call) && !(call->has_number() && MayBeRename(*call));
     std::string path;
     reply.needs_path = header.opcode == FUSE_GETATTR && IsStatByPath(*call);
     if (reply.needs_path && may_block)

@@ -44,6 +44,8 @@ class CallerInspector {
 
   // Unlike the runtime's clock, this one stops during a system suspension, as the threads do.
   virtual TimePoint ReadClock() = 0;
+  // The same, but lagging: a kernel timeout that ends before this time has expired.
+  virtual TimePoint ReadJiffyClock() { return ReadClock(); }
   // Returns 0 for a thread that cannot be seen.
   virtual pid_t ReadProcessId(pid_t thread_id) = 0;
   // Sets only the supplementary groups, and the ids that root in a user namespace covers.

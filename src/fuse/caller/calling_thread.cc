@@ -18,6 +18,11 @@ void CallingThread::LogRefusal(InodeId inode, std::string_view reason) const {
   LOG(kWarning, "refusing a call of thread_id={} on inode={}: {}", thread_id(), inode, reason);
 }
 
+Task<SystemCall> CallingThread::ReadLookupCall() {
+  if (!lookup_call_) lookup_call_ = co_await ReadSystemCallOrUnknown(*this, InodeId{});
+  co_return *lookup_call_;
+}
+
 Task<Result<SystemCall>> ReadSystemCall(CallingThread& request, InodeId inode) {
   for (Duration delay = kMinSleepPollInterval;
        delay < kMaxSleepPollInterval && !request.is_answered(); delay *= 2) {

@@ -69,6 +69,9 @@ class CallingThread {
         kMemoryReadTimeout);
   }
 
+  // ReadSystemCallOrUnknown for a lookup, which reads /proc only once.
+  Task<SystemCall> ReadLookupCall();
+
   // Logs why the call fails, at most once a minute for each mount.
   void LogRefusal(InodeId inode, std::string_view reason) const;
 
@@ -76,6 +79,7 @@ class CallingThread {
   CallerContext& context_;
   std::shared_ptr<ThreadRecord> thread_;
   ThreadRecord::RequestTrace previous_trace_ = thread_->BeginRequest(inspector().ReadClock());
+  std::optional<SystemCall> lookup_call_;
 };
 
 // Waits until the thread has blocked. Fails if it is killed meanwhile.

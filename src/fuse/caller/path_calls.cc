@@ -79,6 +79,10 @@ Task<std::optional<std::vector<std::filesystem::path>>> ReadPaths(CallingThread&
       ComputeOnWorker(request.context().path_readers, read_paths), timeout);
 }
 
+std::string GetLastName(const std::filesystem::path& path) {
+  return (path.has_filename() ? path : path.parent_path()).filename();
+}
+
 // Judges only by the parent's name, because the call may just pass through `directory`.
 bool MayBeInDirectory(const MountState& mount, const std::filesystem::path& path,
                       InodeId directory) {
@@ -136,6 +140,14 @@ Task<std::optional<std::vector<std::string>>> ReadPathNames(CallingThread& reque
   co_return names;
 }
 
+Task<std::optional<RenameNames>> ReadRenameNames(CallingThread& request, SystemCall call) {
+  if (!call.has_number() || !MayBeRename(call)) co_return std::nullopt;
+  const auto paths =
+      co_await ReadPaths(request, *FindPathCall(call), call, kRequiredPathReadTimeout);
+  if (!paths || paths->front().empty() || paths->back().empty()) co_return std::nullopt;
+  co_return RenameNames{GetLastName(paths->front()), GetLastName(paths->back())};
+}
+
 Task<bool> IsCreatingName(CallingThread& request, std::string_view name) {
   const SystemCall call = co_await ReadSystemCallOrUnknown(request, InodeId{});
   const PathCall* path_call = FindPathCall(call);
@@ -145,8 +157,7 @@ Task<bool> IsCreatingName(CallingThread& request, std::string_view name) {
   const auto paths = co_await ReadPaths(request, *path_call, call, kRequiredPathReadTimeout);
   if (!paths) co_return false;
   // `mv DIRECTORY NAME/` first tries a rename to that path.
-  const std::filesystem::path& path = is_rename ? paths->back() : paths->front();
-  co_return (is_rename || path.has_filename() ? path : path.parent_path()).filename() == name;
+  co_return (is_rename ? paths->back().filename().native() : GetLastName(paths->front())) == name;
 }
 
 Task<bool> MayResolveParentEntry(CallingThread& request, const SystemCall& call) {
@@ -176,16 +187,20 @@ std::string ReadPathInMount(CallerInspector& inspector, pid_t thread_id, const S
   return path.substr(mount_point.size() + 1);
 }
 
-Task<bool> IsStatOfDescendant(Request& request, InodeId directory, const SystemCall& call) {
+Task<bool> IsStatOfDescendant(Request& request, KernelNode node, const SystemCall& call) {
+  const InodeId directory = node.inode();
   MountState& mount = request.mount();
   // A link that the kernel has followed back to `directory` may have been removed since.
   if (!IsStatByPath(call) || request.thread().has_found_symlink) co_return false;
   const std::filesystem::path names = co_await ComputeOnWorker(
       mount.path_readers, std::bind_front(ReadPathInMount, std::ref(request.inspector()),
                                           request.thread_id(), call, mount.mount_point.native()));
-  // The request for the result directly follows the lookup of the last name. Renames since then may
-  // have made `directory` an ancestor of `names`.
-  if (names.filename() == request.thread().found_directory_name) co_return false;
+  // The request for the result directly follows the lookup of the last name, or the use of a cached
+  // entry. Renames since then may have made `directory` an ancestor of `names`.
+  if (names.filename() == request.thread().found_directory_name ||
+      names.filename() == mount.directory_nodes.GetLocation(node).second) {
+    co_return false;
+  }
   // `names` can start with the kernel's name of a descriptor, which a remote move may have
   // outdated.
   const auto is_special = [](const auto& name) {

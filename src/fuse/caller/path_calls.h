@@ -23,6 +23,14 @@ bool MayCreateFile(const SystemCall& call);
 Task<std::optional<std::vector<std::string>>> ReadPathNames(CallingThread& request,
                                                             SystemCall call);
 
+// The last components of a rename's paths.
+struct RenameNames {
+  std::string source;
+  std::string target;
+};
+// Returns nullopt unless `call` is a rename whose paths can be read.
+Task<std::optional<RenameNames>> ReadRenameNames(CallingThread& request, SystemCall call);
+
 // Returns whether the request's call would create `name` as the last component of a path.
 Task<bool> IsCreatingName(CallingThread& request, std::string_view name);
 
@@ -35,10 +43,10 @@ bool IsStatByPath(const SystemCall& call);
 std::string ReadPathInMount(CallerInspector& inspector, pid_t thread_id, const SystemCall& call,
                             const std::string& mount_point);
 
-// Returns true only if `call` is a stat of a path below `directory`, so that it does not return the
-// attributes of `directory`. It costs several times as much as a getattr, and waits for any page
-// fault on the path, so the caller must be able to cancel it.
-Task<bool> IsStatOfDescendant(Request& request, InodeId directory, const SystemCall& call);
+// Returns true only if `call` is a stat of a path below the directory `node`, so that it does not
+// return the attributes of `node`. It costs several times as much as a getattr, and waits for any
+// page fault on the path, so the caller must be able to cancel it.
+Task<bool> IsStatOfDescendant(Request& request, KernelNode node, const SystemCall& call);
 
 // For the getattr of a contended `directory`; see directory_gate.h. If `call` will change it, loads
 // its names and waits for its admission.

@@ -106,6 +106,16 @@ class ProcInspector final : public CallerInspector {
  public:
   TimePoint ReadClock() override { return std::chrono::steady_clock::now(); }
 
+  // The kernel advances this clock after jiffies. It rounds a timeout up, and includes its last
+  // tick.
+  TimePoint ReadJiffyClock() override {
+    timespec time{};
+    timespec tick{};
+    clock_gettime(CLOCK_MONOTONIC_COARSE, &time);
+    clock_getres(CLOCK_MONOTONIC_COARSE, &tick);
+    return TimePoint(std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec - 3 * tick.tv_nsec));
+  }
+
   pid_t ReadProcessId(pid_t thread_id) override {
     return static_cast<pid_t>(ParseNumber(ReadThreadFile(thread_id, "status"), "\nTgid:"));
   }

@@ -22,7 +22,7 @@ constexpr Duration kMaxPollInterval = 2ms;
 Task<RenameBarrier::Guard> CreateBarrier::PrepareNegativeReply(CallingThread& request,
                                                                KernelNode parent,
                                                                std::string name) {
-  if (!MayCreateFile(co_await ReadSystemCallOrUnknown(request, parent.inode()))) co_return nullptr;
+  if (!MayCreateFile(co_await request.ReadLookupCall())) co_return nullptr;
   RenameBarrier::Guard guard =
       RecordCreation(request, parent, std::move(name), /*has_create_request=*/false);
   co_await rename_barrier_.WaitForEarlierWalks(request.thread_id(), parent);

@@ -110,6 +110,13 @@ std::vector<DirectoryNodes::Location> DirectoryNodes::ListLocations(InodeId dire
   return locations;
 }
 
+DirectoryNodes::Location DirectoryNodes::GetLocation(KernelNode node) const {
+  const auto directory = directories_.find(node.inode());
+  if (directory == directories_.end()) return {};
+  const auto* const entry = std::ranges::find(directory->second, node.id, &Node::id);
+  return entry == directory->second.end() ? Location() : entry->location;
+}
+
 bool DirectoryNodes::HasSeveralNodes(InodeId directory) const {
   const auto entry = directories_.find(directory);
   return entry != directories_.end() && entry->second.size() > 1;

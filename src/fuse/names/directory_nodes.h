@@ -58,6 +58,8 @@ class DirectoryNodes {
   // Returns the kernel's entries for `directory`.
   std::vector<Location> ListLocations(InodeId directory) const;
 
+  // Returns the last location of the kernel's entry for `node`, or an empty one.
+  Location GetLocation(KernelNode node) const;
   bool IsDirectory(InodeId inode) const { return directories_.contains(inode); }
   bool HasSeveralNodes(InodeId directory) const;
 

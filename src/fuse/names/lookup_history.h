@@ -8,7 +8,8 @@
 //
 // With RENAME_NOREPLACE, the kernel reports EEXIST if it finds both names. So the second lookup
 // gives ENOENT unless they have existed at the same time, which leaves the decision to the shard.
-// Only a rename has consecutive lookups of two names: a path walk sends a getattr before each.
+// Other calls seldom have consecutive lookups of two existing names, because a getattr follows
+// each.
 #pragma once
 
 #include <sys/types.h>
@@ -51,6 +52,8 @@ class LookupHistory {
     last_.name_change_count = name_change_count;
   }
 
+  // For a rename whose source the kernel had cached; see DirectoryTimeouts.
+  void RestoreSource(Lookup source) { previous_ = std::move(source); }
   void RecordFile(KernelNode node) { last_.node_id = node.id; }
 
   // Whether the last lookup may be that of a rename's new name.

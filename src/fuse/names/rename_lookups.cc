@@ -63,12 +63,16 @@ Task<KernelNode> RecordLookupResult(CallingThread& request, Client& client, cons
 Task<bool> ShouldHideDestination(CallingThread& request, Client& client,
                                  const ReportedAttributes& reported_attributes,
                                  const DirectoryNodes& nodes, InodeId inode) {
-  if (!MayBeExclusiveRename(co_await ReadSystemCallOrUnknown(request, inode))) co_return false;
+  const SystemCall call = co_await ReadSystemCallOrUnknown(request, inode);
+  if (!MayBeExclusiveRename(call)) co_return false;
   const LookupHistory::Lookup& source = request.lookup_history().previous();
   const LookupHistory::Lookup& target = request.lookup_history().last();
   const auto current =
       co_await RepeatLookup(request, client, source, source.inode, Freshness::kExact);
   if (current && current->name_change_count() == source.name_change_count) co_return false;
+  // With cached directories, the previous lookup can be that of an ancestor or an earlier call.
+  const std::optional<RenameNames> names = co_await ReadRenameNames(request, call);
+  if (names && (names->source != source.name || names->target != target.name)) co_return false;
   // ENOENT would detach an entry that is older than the call from its users and its submounts.
   const auto destination = co_await RepeatLookup(request, client, target, inode, Freshness::kExact);
   co_return !destination ||

@@ -27,8 +27,9 @@ bool SendAttributes(Request& request, KernelNode node, const pb::Attributes& att
     values.st_blksize = kContendedDirectoryIoSize;
   if (request.is_mutation() && !request.is_answered())
     request.mount().kernel_sizes.RecordChangingThread(node, request.thread_id());
-  if (!request.is_mutation()) PublishAttributes(request.mount(), node, attributes);
-  return request.Reply(fuse_reply_attr, &values, /*attr_timeout=*/0.0);
+  const Duration timeout =
+      request.is_mutation() ? 0s : PublishGetattrReply(request, node, attributes);
+  return request.Reply(fuse_reply_attr, &values, ToSeconds(timeout));
 }
 
 Task<bool> ReplyWithAttributes(Request& request, KernelNode node,
@@ -50,9 +51,10 @@ Task<Status> ReplyToGetattr(Request& request, KernelNode node, const pb::Attribu
   co_return {};
 }
 
-// Runs before the attributes of `directory` are read, and returns the freshness that they need.
+// Runs before the attributes of a directory are read, and returns the freshness that they need.
 // Each path walk sends this request for a permission check, which needs no times.
-Task<Freshness> PrepareDirectoryReply(Request& request, InodeId directory) {
+Task<Freshness> PrepareDirectoryReply(Request& request, KernelNode node) {
+  const InodeId directory = node.inode();
   MountState& mount = request.mount();
   const bool is_gated = !request.KeepAdmission() && mount.directory_gate.IsContended(directory);
   if (!is_gated && mount.client.HasTimesGrants(directory)) co_return Freshness::kExact;
@@ -67,7 +69,7 @@ Task<Freshness> PrepareDirectoryReply(Request& request, InodeId directory) {
         co_await mount.client.GetAttributes(directory, Freshness::kExact, request.caller().uid());
   };
   const std::optional<bool> is_descendant =
-      co_await RunUntil(IsStatOfDescendant(request, directory, call), fetch_times());
+      co_await RunUntil(IsStatOfDescendant(request, node, call), fetch_times());
   co_return is_descendant.value_or(false) ? Freshness::kDirectoryPermissions : Freshness::kExact;
 }
 
@@ -79,7 +81,7 @@ Task<Result<pb::Attributes>> ReadAttributes(Request& request, KernelNode node,
   const bool is_directory = mount.directory_nodes.IsDirectory(inode);
   if (is_directory) {
     co_await mount.directory_mover.MoveOutdatedAncestor(request);
-    freshness = co_await PrepareDirectoryReply(request, inode);
+    freshness = co_await PrepareDirectoryReply(request, node);
   }
   const auto get_attributes = [&] {
     return file ? mount.client.GetOpenFileAttributes(*file)
@@ -89,13 +91,18 @@ Task<Result<pb::Attributes>> ReadAttributes(Request& request, KernelNode node,
   if (attributes && mount.directory_nodes.FindOutdatedParent(node, InodeId{attributes->parent()})) {
     co_await mount.directory_mover.MoveEntry(request, node, InodeId{attributes->parent()});
     attributes = co_await get_attributes();
+    if (request.thread().trace.former_parent.node_id != 0)
+      mount.directory_timeouts.SuspendAllAttributes();
   }
   while (attributes &&
          !mount.kernel_link_counts.TryPrepareReply(request.thread_id(), *attributes)) {
     co_await mount.runtime.Sleep(KernelLinkCounts::kReplyRetryInterval);
     attributes = co_await get_attributes();
   }
-  if (is_directory) co_await mount.create_barrier.PrepareDirectoryReply(request, node);
+  if (is_directory) {
+    co_await mount.directory_timeouts.WaitForOutdatedEntries(node);
+    co_await mount.create_barrier.PrepareDirectoryReply(request, node);
+  }
   co_return attributes;
 }
 

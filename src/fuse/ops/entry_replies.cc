@@ -10,9 +10,10 @@ Status ReplyWithDirectory(Request& request, KernelNode parent, const std::string
   const InodeId directory{attributes.inode()};
   const DirectoryNodes::Location location(parent.id, name);
   const bool is_private = request.thread().IsRestartedRemoval(name);
+  const bool is_known = !is_private && nodes.HasNodeAt(location, directory);
   ASSIGN_OR_RETURN(const KernelNode node, nodes.AcquireNode(directory, location, is_private));
   mount.reported_attributes.Record(attributes);
-  const fuse_entry_param entry{.ino = node.id, .attr = ToStat(attributes)};
+  fuse_entry_param entry{.ino = node.id, .attr = ToStat(attributes)};
   if (nodes.HasSeveralNodes(directory)) {
     // The kernel forgets the old nodes that no process uses, which frees their alias indexes.
     for (const auto& [old_parent, old_name] :
@@ -22,8 +23,11 @@ Status ReplyWithDirectory(Request& request, KernelNode parent, const std::string
     }
   }
   if (!request.is_mutation()) {
-    PublishAttributes(mount, node, attributes);
-    PublishEntry(mount, parent, name, node);
+    const bool has_row = PublishAttributes(mount, node, attributes);
+    if (PublishEntry(mount, parent, name, node) && has_row && is_known) {
+      entry.entry_timeout = ToSeconds(
+          mount.directory_timeouts.GrantEntryTimeout(request, location, node, attributes));
+    }
   }
   if (!request.Reply(fuse_reply_entry, &entry)) nodes.ForgetLookups(node, 1);
   return {};

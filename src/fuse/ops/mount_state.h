@@ -21,6 +21,7 @@
 #include "fuse/names/directory_gate.h"
 #include "fuse/names/directory_mover.h"
 #include "fuse/names/directory_nodes.h"
+#include "fuse/names/directory_timeouts.h"
 #include "fuse/names/entry_invalidator.h"
 #include "fuse/names/file_nodes.h"
 #include "fuse/names/rename_barrier.h"
@@ -44,9 +45,10 @@ struct MountState {
     });
     client.SetReadReleaseHandler([this](InodeId inode) { kernel_acls.InvalidateAcls(inode); });
     client.SetDirectoryObserver(&kernel_acls);
-    client.SetExportObserver(&reply_table);
+    client.SetExportObserver(&directory_timeouts);
     client.SetEvictionHandler([this](const std::shared_ptr<void>& guard) {
       reply_table.InvalidateAllRows();
+      directory_timeouts.RecordEviction();
       for (const KernelNode node : file_nodes.RecordEviction())
         kernel_sizes.SetEvicted(node, true, guard);
       kernel_acls.RecordEviction();
@@ -99,6 +101,16 @@ struct MountState {
   KernelSizes kernel_sizes{runtime, client, session, reply_table};
   IoUringTracker io_uring_tracker;
   PageLeaseTable page_leases;
+  DirectoryTimeouts directory_timeouts{
+      callers,
+      client,
+      reply_table,
+      {.invalidate_attributes = [this](KernelNode node) { session.InvalidateAttributes(node); },
+       .add_watchdog_lease =
+           [this](KernelNode node) {
+             return page_leases.AddAttributeLease(session.ToKernelId(node));
+           },
+       .apply_table_hits = [this] { ApplyAllHits(*this); }}};
   ProcMappingScanner mapping_scanner{runtime};
   HiddenConnection hidden_connection{runtime, *this, session};
   PageCache page_cache{runtime,

@@ -70,6 +70,7 @@ Task<Status> LookUpName(Request& request, KernelNode parent, std::string name) {
   MountState& mount = request.mount();
   const auto send_moved_entry = [&](KernelNode node, const pb::Attributes& attributes) {
     const fuse_entry_param entry{.ino = node.id, .attr = ToStat(attributes)};
+    mount.directory_timeouts.RecordMove(mount.directory_nodes.GetLocation(node), {parent.id, name});
     return request.Reply(fuse_reply_entry, &entry);
   };
   if (mount.directory_mover.has_moves() &&
@@ -82,6 +83,13 @@ Task<Status> LookUpName(Request& request, KernelNode parent, std::string name) {
   RecordLookupDuringListing(request, parent.inode());
   request.lookup_history().BeginLookup(parent, name, mount.reported_attributes.sequence());
   auto attributes = co_await FindUsableEntry(request, parent, name);
+  const std::vector<LookupHistory::Lookup> cached_sources =
+      co_await mount.directory_timeouts.FindRenameSources(
+          request, /*has_found_file=*/attributes && !S_ISDIR(attributes->mode()));
+  if (!cached_sources.empty()) {
+    request.lookup_history().RestoreSource(cached_sources.front());
+    if (attributes) attributes = co_await FindUsableEntry(request, parent, name);
+  }
   if (name == kSnapshotListName && HasErrorCode(attributes, ErrorCode::kNotFound)) {
     CO_ASSIGN_OR_RETURN(const bool has_replied, co_await TryReplyWithSnapshotList(request, parent));
     if (has_replied) co_return {};
@@ -90,16 +98,20 @@ Task<Status> LookUpName(Request& request, KernelNode parent, std::string name) {
     co_await ApplyCreateConflict(request, parent.inode(), name, attributes);
   const KernelNode file =
       co_await RecordLookupResult(request, mount.client, mount.file_nodes, attributes);
-  if (const LookupHistory& history = request.lookup_history(); history.is_destination()) {
+  const LookupHistory& history = request.lookup_history();
+  for (const LookupHistory::Lookup& source :
+       cached_sources.empty() ? std::span(&history.previous(), history.is_destination() ? 1 : 0)
+                              : std::span(cached_sources)) {
     CO_RETURN_IF_ERROR(co_await mount.directory_mover.CheckRenameAncestors(
-        request, {history.previous().parent_node_id, history.previous().name}, {parent.id, name}));
+        request, {source.parent_node_id, source.name}, {parent.id, name}));
   }
   RenameBarrier::Guard barrier;
   if (HasErrorCode(attributes, ErrorCode::kNotFound)) {
     barrier = co_await mount.create_barrier.PrepareNegativeReply(request, parent, name);
     if (barrier.use_count() == 0) PublishEntry(mount, parent, name, /*node=*/0);
   }
-  request.AllowThreadedReply();
+  // DirectoryTimeouts infers from /proc that a thread has the reply for a directory.
+  if (file.id != 0 || !attributes) request.AllowThreadedReply();
   if (file.id == 0) co_return ReplyWithEntry(request, parent, name, attributes);
   fuse_entry_param entry = MakeFileEntry(mount, parent, name, *attributes);
   entry.ino = file.id;
@@ -198,6 +210,9 @@ Task<Status> RunRemoval(Request& request, std::optional<DirectoryNodes::Location
     thread.RecordRemoval(target.second);
     co_return MakeError(ErrorCode::kStale, "name={:?} is renamed to itself", target.second);
   }
+  DirectoryTimeouts& timeouts = request.mount().directory_timeouts;
+  timeouts.BeginRemoval(target);
+  if (source) timeouts.BeginRemoval(*source);
   const Status status = co_await remove(is_restarted ? InodeId{} : target_node.inode());
   RenameBarrier::Guard barrier;
   if (status) {
@@ -208,8 +223,11 @@ Task<Status> RunRemoval(Request& request, std::optional<DirectoryNodes::Location
                                                                            *source);
     }
     request.mount().kernel_link_counts.RecordRemovalReply(target_file);
+    if (source) timeouts.RecordMove(*source, target);
   }
   if (status && request.Reply(fuse_reply_err, 0)) {
+    timeouts.EndRemoval(request, target);
+    if (source) timeouts.EndRemoval(request, *source);
     if (!is_same_name) nodes.RemoveLocation(target);
     if (source_node) nodes.MoveNode(*source_node, target);
   }

@@ -20,7 +20,10 @@ Task<> ServeRequest(fuse_req_t handle, const LatencyHistogram& latency,
   if ((error_number == EACCES || error_number == EPERM) && request.RefreshCaller())
     error_number = ESTALE;
   if (error_number == EIO) LOG(kWarning, "returning EIO: {}", status.error().message);
-  if (error_number == ESTALE) request.RecordRestart();
+  if (error_number == ESTALE) {
+    request.RecordRestart();
+    request.mount().directory_timeouts.SuspendAllAttributes();
+  }
   request.Reply(fuse_reply_err, error_number);
   latency.Observe(runtime.GetTime() - start_time);
 }
@@ -42,6 +45,7 @@ bool Request::KeepAdmission() {
 
 void Request::BeginDirectoryChange(KernelNode directory) {
   mount_.session.reply_writers().RecordDirectoryChange();
+  mount_.directory_timeouts.SuspendAttributes(directory.inode());
   directory_change_ = mount_.directory_gate.BeginChange(
       directory.inode(), thread_id(), previous_trace().admission, mount_.dispatcher.queue_delay());
 }

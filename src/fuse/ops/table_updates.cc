@@ -1,6 +1,6 @@
 #include "fuse/ops/table_updates.h"
 
-#include "fuse/ops/mount_state.h"
+#include "fuse/ops/request.h"
 
 namespace epochfs::fuse {
 namespace {
@@ -45,17 +45,13 @@ void ApplyHits(MountState& mount, pid_t thread_id, const ReplyTable::Hits& hits)
     thread->has_found_symlink = thread->may_have_followed_symlink = false;
 }
 
-void ApplyAllHits(MountState& mount) {
-  mount.reply_table.TakeAllHits(std::bind_front(ApplyHits, std::ref(mount)));
-}
-
-}  // namespace
-
-bool PublishAttributes(MountState& mount, KernelNode node, const pb::Attributes& attributes) {
+// Returns nullopt unless a repeated request would get `attributes` again.
+std::optional<ExportedAttributes> ExportReply(MountState& mount, KernelNode node,
+                                              const pb::Attributes& attributes) {
   const bool is_directory = S_ISDIR(attributes.mode());
   if (!(is_directory ? MayHaveDirectoryRow : MayHaveFileRow)(mount, node, attributes) ||
       mount.kernel_link_counts.MayDelayReply(attributes)) {
-    return false;
+    return std::nullopt;
   }
   std::optional<ExportedAttributes> exported = mount.client.ExportAttributes(node.inode());
   // The handler may have waited since it read `attributes`.
@@ -63,25 +59,64 @@ bool PublishAttributes(MountState& mount, KernelNode node, const pb::Attributes&
       exported->attributes.link_count() == 0 ||
       (is_directory ? exported->attributes.parent() != attributes.parent()
                     : exported->attributes.size() != attributes.size())) {
-    return false;
+    return std::nullopt;
   }
-  const bool is_held = is_directory && (mount.directory_gate.IsContended(node.inode()) ||
-                                        mount.create_barrier.MayDelayReply(node));
-  mount.reply_table.StoreAttributes(node, *std::move(exported), is_held,
-                                    mount.kernel_acls.MayBeCached(node));
+  return exported;
+}
+
+bool MayDelayWalks(MountState& mount, KernelNode directory) {
+  return mount.directory_gate.IsContended(directory.inode()) ||
+         mount.create_barrier.MayDelayReply(directory);
+}
+
+void StoreRow(MountState& mount, KernelNode node, ExportedAttributes exported) {
+  TimePoint expiry = TimePoint::max();
+  std::string name;
+  if (S_ISDIR(exported.attributes.mode())) {
+    expiry = MayDelayWalks(mount, node) ? TimePoint::min()
+                                        : mount.directory_timeouts.GetRowExpiry(exported);
+    name = mount.directory_nodes.GetLocation(node).second;
+  }
+  mount.reply_table.StoreAttributes(node, std::move(exported), expiry,
+                                    mount.kernel_acls.MayBeCached(node), std::move(name));
+}
+
+}  // namespace
+
+void ApplyAllHits(MountState& mount) {
+  mount.reply_table.TakeAllHits(std::bind_front(ApplyHits, std::ref(mount)));
+}
+
+bool PublishAttributes(MountState& mount, KernelNode node, const pb::Attributes& attributes) {
+  std::optional<ExportedAttributes> exported = ExportReply(mount, node, attributes);
+  if (!exported) return false;
+  StoreRow(mount, node, *std::move(exported));
   return true;
 }
 
-void PublishEntry(MountState& mount, KernelNode parent, const std::string& name, KernelNode node) {
+Duration PublishGetattrReply(Request& request, KernelNode node, const pb::Attributes& attributes) {
+  MountState& mount = request.mount();
+  std::optional<ExportedAttributes> exported = ExportReply(mount, node, attributes);
+  if (!exported) return 0s;
+  const Duration timeout =
+      S_ISDIR(attributes.mode()) && !MayDelayWalks(mount, node)
+          ? mount.directory_timeouts.GrantAttributeTimeout(request, node, *exported)
+          : 0s;
+  StoreRow(mount, node, *std::move(exported));
+  return timeout;
+}
+
+bool PublishEntry(MountState& mount, KernelNode parent, const std::string& name, KernelNode node) {
   const bool is_directory = mount.directory_nodes.IsDirectory(node.inode());
   if (IsReservedName(name) || mount.directory_nodes.HasSeveralNodes(node.inode()) ||
       (node.id != 0 && mount.directory_nodes.FindNode({parent.id, name}).value_or(0).id !=
                            (is_directory ? node.id : 0))) {
-    return;
+    return false;
   }
   const std::optional<ExportedEntry> entry = mount.client.ExportEntry(parent.inode(), name);
-  if (entry && entry->inode == node.inode())
-    mount.reply_table.StoreEntry(parent, name, node, entry->lease);
+  if (!entry || entry->inode != node.inode()) return false;
+  mount.reply_table.StoreEntry(parent, name, node, entry->lease);
+  return true;
 }
 
 void ApplyTableHits(MountState& mount, pid_t thread_id) {
@@ -99,15 +134,17 @@ void UpdateTableCaller(MountState& mount, ThreadRecord& thread, const Credential
     mount.reply_table.DisableCaller(thread.thread_id());
     return;
   }
+  const LookupHistory& history = thread.trace.lookup_history;
   mount.reply_table.EnableCaller(
       thread.thread_id(), caller,
-      {.follows_lookup = thread.trace.lookup_history.last().parent_node_id != 0,
+      {.follows_lookup = history.last().inode != InodeId{} || history.is_destination(),
        .may_have_followed_symlink = thread.may_have_followed_symlink,
        .found_directory_name = thread.found_directory_name});
 }
 
 void HoldWalks(MountState& mount, KernelNode directory) {
-  mount.reply_table.HoldDirectory(directory.inode());
+  mount.reply_table.LimitDirectory(directory.inode(), TimePoint::min());
+  mount.directory_timeouts.SuspendAttributes(directory.inode());
   ApplyAllHits(mount);
 }
 

@@ -7,16 +7,21 @@
 
 namespace epochfs::fuse {
 
+class Request;
 struct MountState;
 
 // Call directly before the reply to a getattr or a lookup, after everything that it records. They
-// store a row if a repeated request would get the same reply. The first returns whether it has.
+// store a row if a repeated request would get the same reply. They return whether they have.
 bool PublishAttributes(MountState& mount, KernelNode node, const pb::Attributes& attributes);
+// The same for a getattr of any inode. Returns the timeout of its reply.
+Duration PublishGetattrReply(Request& request, KernelNode node, const pb::Attributes& attributes);
 // `node` is 0 for a missing name.
-void PublishEntry(MountState& mount, KernelNode parent, const std::string& name, KernelNode node);
+bool PublishEntry(MountState& mount, KernelNode parent, const std::string& name, KernelNode node);
 
 // Call at the start of each handler. Brings the record of its thread up to date.
 void ApplyTableHits(MountState& mount, pid_t thread_id);
+// The same for all threads.
+void ApplyAllHits(MountState& mount);
 // Call directly before each reply of a handler.
 void UpdateTableCaller(MountState& mount, ThreadRecord& thread, const Credentials& caller);
 // See RenameBarrier.

@@ -34,7 +34,7 @@ class ReplyTableTest : public testing::Test {
     pb::Attributes attributes;
     attributes.set_inode(node.id);
     attributes.set_mode(mode);
-    table_.StoreAttributes(node, {attributes, is_exact, kLease}, /*is_held=*/false,
+    table_.StoreAttributes(node, {attributes, is_exact, kLease}, /*expiry=*/TimePoint::max(),
                            /*allows_acl_replies=*/false);
   }
   void EnableCaller(const ReplyTable::CallerState& state = {}) {
@@ -131,9 +131,24 @@ TEST_F(ReplyTableTest, LeavesTheDestinationOfARenameToItsHandler) {
 
 TEST_F(ReplyTableTest, LeavesTheLookupOfACreateToItsHandler) {
   EXPECT_EQ(LookUpName(kDirectory, "missing"), kNeedsSystemCall);
-  query_.creates_no_file = true;
+  query_.creates_no_name = true;
   ASSERT_EQ(LookUpName(kDirectory, "missing"), kHit);
   EXPECT_EQ(reply_.header.error, -ENOENT);
+}
+
+TEST_F(ReplyTableTest, AnswersALookupAfterThatOfAMissingName) {
+  query_.creates_no_name = true;
+  ASSERT_EQ(LookUpName(kDirectory, "missing"), kHit);
+  EXPECT_EQ(FindReply(FUSE_LOOKUP, kDirectory, "file"), kHit);
+}
+
+TEST_F(ReplyTableTest, LeavesTheLookupsThatDirectoryTimeoutsNeedsToTheirHandler) {
+  table_.DisableDirectoryLookups();
+  EXPECT_EQ(LookUpName(kRoot, "directory"), kMiss);
+  table_.CheckRenamesUntil(query_.time + 1ns);
+  EXPECT_EQ(LookUpName(kDirectory, "file"), kNeedsSystemCall);
+  query_.creates_no_name = true;
+  EXPECT_EQ(LookUpName(kDirectory, "file"), kHit);
 }
 
 TEST_F(ReplyTableTest, AnswersAclsOnlyIfTheirInvalidationIsRecorded) {
@@ -145,7 +160,7 @@ TEST_F(ReplyTableTest, AnswersAclsOnlyIfTheirInvalidationIsRecorded) {
 
 TEST_F(ReplyTableTest, HeldDirectoryAnswersOnlyLookupsAndReportsEarlierSteps) {
   ASSERT_EQ(FindReply(FUSE_GETATTR, kDirectory), kHit);
-  table_.HoldDirectory(kDirectory.inode());
+  table_.LimitDirectory(kDirectory.inode(), TimePoint::min());
   EXPECT_EQ(FindReply(FUSE_GETATTR, kDirectory), kMiss);
   std::vector<uint64_t> step_node_ids;
   table_.TakeAllHits([&](pid_t, const auto& hits) { step_node_ids.push_back(hits.step_node_id); });

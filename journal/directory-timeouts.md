@@ -1,0 +1,62 @@
+# Exact timeouts for directories
+
+## Problem
+
+A file of the main job took 162 kernel requests. The [reply table](reply-table.md) made 130 of them cheap for the event loop, but each
+still costs two context switches: the receiver threads used 3.5 cores of the mounts' 8.2, and the callers 3.9. A `stat` of four components is
+nine requests, of which six concern directories that nobody changes. Version 0.1.0 cached them and was
+[wrong](directory-cache.md); its repair was [removed](kernel-timeouts.md) because a stopped mount kept answering.
+
+## Options
+
+| Design | Requests per `stat` | Verdict |
+| --- | --- | --- |
+| No timeouts | 9 | `kTimeout = 0` still selects it |
+| Entries only | 6 | Needs no watchdog, but was measured at a tenth of the rate |
+| Attributes only | 6 | A lookup's reply resets the timeout, and cannot carry one: its inode may not exist yet, so an invalidation can miss it |
+| **Both** | 2, and 1 for each ancestor that other clients change | Chosen |
+| No `default_permissions` | 5 | Nothing would check FIFOs and sockets |
+| Timeouts for files too | 0 to 1 | Not built. The cached size, the link counts and renames all rely on a file's requests |
+
+## The rule
+
+**Attributes** get a timeout only with a grant that covers the times, because a `stat` and a permission check use the same cache.
+An invalidation takes no lock and makes the kernel ignore replies in flight, so it precedes the release of the grant.
+
+That ignoring is a hazard too: the call is then checked against the mode that the inode had before. So the first timeout under a grant goes to a
+thread's third getattr. Its second was sent after every earlier invalidation, and the third proves that the kernel has applied it.
+
+**Entries** get no notification at all. One needs the parent's lock, whose holder may be waiting for the same revocation, and it detaches submounts.
+Instead the timeout is short, and a revocation invalidates the parent's attributes and releases the grant at once. The kernel checks those attributes
+before each use of the entry, so the parent's getattr waits for the first of these:
+
+| Event | Detail |
+| --- | --- |
+| A lookup shows the same inode | The usual case, since a revoked `COMPLETE` covers all names |
+| Every recipient has stored the reply, and 50 ms have passed | A thread has stored it once it sends another request, sleeps, or has used 2 ms of CPU time. The clock is the coarse one, which never leads `jiffies` |
+| This mount's own `rmdir` or rename has been applied | A rename moves the entry with its timeout, so its record is copied to the target |
+
+The wait needs no lock, so it cannot deadlock with a lock holder. A first lookup has no timeout, because its thread can block before it stores the reply.
+A parent whose entry has delayed a walk gets no entry timeouts for 5 s, so two mounts that rename in turn pay once.
+
+**A stopped mount** holds no getattr, but none is answered either, so entries are safe once the attributes have gone. A running mount invalidates those
+at most 200 ms after their last reply, its watchdog after 500 ms, and a timeout needs 600 ms of lease. The lease can be the 1.5 s of a writer's confirmation, which is why these times are short.
+
+What remains is a frozen or killed watchdog beside a thread that gets no CPU time between its reply and the end of the lease, or a host that is suspended within the 50 ms.
+Mapped pages have the same limit without the second condition.
+
+## The mechanisms that relied on each request
+
+| Mechanism | Change |
+| --- | --- |
+| Rename and create barriers, the directory gate | A directory gets no attribute timeout for 2 s after this mount's own change |
+| Restarted calls, and `..` after a move | No directory gets one for 2 s after an `ESTALE` |
+| Consecutive lookups mean a rename | They can now belong to two calls. The names in the caller's memory must match before a target is hidden |
+| A rename looks up its source | Not if that is a cached directory. The lookup of the target then restores it from the records, by the name in the caller's memory |
+| A `stat` of a directory follows the lookup of its name | The name of the kernel's entry counts too |
+
+One error changes: a cached directory that is renamed onto a file, below a former descendant that another client has moved away, gives `EINVAL` instead of `ENOTDIR`.
+
+## Results
+
+A file of the saturated main job now takes 69 requests instead of 162.

@@ -1,0 +1,332 @@
+#include "fuse/names/directory_timeouts.h"
+
+#include <algorithm>
+
+#include "base/metrics.h"
+#include "fuse/caller/credential_cache.h"
+#include "fuse/caller/path_calls.h"
+
+namespace epochfs::fuse {
+namespace {
+
+// A running mount invalidates attributes one to two intervals after their last reply.
+constexpr Duration kSweepInterval = 100ms;
+// The watchdog does so after this time and its grace period of 200 ms.
+constexpr Duration kWatchdogTimeout = 300ms;
+// A timeout needs a lease that outlasts both.
+constexpr Duration kMinLeaseDuration = 600ms;
+// The kernel ignores a reply that an invalidation has overtaken, and then checks the call against
+// the mode and owner that it had. So it must have the current ones before any timeout. A thread's
+// second getattr follows all earlier invalidations, and its third proves that it is applied.
+constexpr int kFirstReplyWithTimeout = 3;
+constexpr size_t kMaxCountedThreadCount = 256;
+constexpr size_t kMaxEntryCount = 16384;
+// A thread in uninterruptible sleep may be reclaiming memory before it stores its reply.
+constexpr Duration kMaxReclaimDuration = 1s;
+constexpr Duration kAttributeSuspension = ThreadRecord::kRestartTimeout;
+// After an outdated entry has delayed a walk, its parent's other entries are likely to follow.
+constexpr Duration kEntrySuspension = 5s;
+// Bounds the time between a rename's use of its source and the lookup of its target.
+constexpr Duration kEntryRetention = ThreadRecord::kRestartTimeout;
+constexpr Duration kMinPollInterval = 50us;
+constexpr Duration kMaxPollInterval = 2ms;
+
+const Counter kDelayedWalkCount("epochfs_mount_outdated_entry_waits_total",
+                                "Path walks that waited for an outdated entry to expire.");
+
+}  // namespace
+
+void DirectoryTimeouts::Enable() {
+  is_enabled_ = kTimeout > 0s;
+  if (is_enabled_) table_.DisableDirectoryLookups();
+}
+
+Duration DirectoryTimeouts::GrantEntryTimeout(CallingThread& request, const Location& location,
+                                              KernelNode node, const pb::Attributes& attributes) {
+  const InodeId parent = KernelNode(location.first).inode();
+  if (!is_enabled_ || request.thread_id() == 0 || request.is_answered() ||
+      entries_.size() >= kMaxEntryCount || IsSuspended(entry_suspensions_, parent)) {
+    return 0s;
+  }
+  const std::optional<ExportedEntry> exported = client_.ExportEntry(parent, location.second);
+  if (!exported || exported->inode != node.inode() ||
+      exported->lease.expiry < runtime_.GetDeadline(kMinLeaseDuration)) {
+    return 0s;
+  }
+  std::shared_ptr<Entry> entry;
+  VisitEntries(parent, location.second, [&](const auto& other) {
+    if (other->node.id == node.id && other->lookup.parent_node_id == location.first) entry = other;
+  });
+  if (!entry) {
+    entry = std::make_shared<Entry>(Entry{.node = node});
+    entries_.emplace(std::pair(parent, location.second), entry);
+  }
+  entry->lookup = request.lookup_history().last();
+  entry->lookup.name_change_count = attributes.name_change_count();
+  entry->grant_expiry = exported->lease.expiry;
+  entry->is_being_removed = false;
+  entry->removal.reset();
+  entry->recipients.push_back({{.thread = request.shared_thread()}, runtime_.GetTime()});
+  table_.LimitDirectory(parent, entry->grant_expiry);
+  StartSweepTimer();
+  return kTimeout;
+}
+
+Duration DirectoryTimeouts::GrantAttributeTimeout(CallingThread& request, KernelNode node,
+                                                  const ExportedAttributes& exported) {
+  if (request.thread_id() == 0 || !MayCacheAttributes(exported)) return 0s;
+  CachedAttributes& cached =
+      attributes_.try_emplace(node.inode(), CachedAttributes{.node = node}).first->second;
+  if (cached.node.id != node.id) return 0s;
+  cached.last_reply_time = runtime_.GetTime();
+  StartSweepTimer();
+  if (!cached.watchdog_lease) {
+    if (cached.reply_counts.size() >= kMaxCountedThreadCount) cached.reply_counts.clear();
+    if (++cached.reply_counts[request.thread_id()] < kFirstReplyWithTimeout) return 0s;
+    cached.watchdog_lease = hooks_.add_watchdog_lease(node);
+    if (!cached.watchdog_lease) return 0s;
+  }
+  // In this order, so that the watchdog also covers a stop between the check and the reply.
+  PageLeaseTable::Renew(cached.watchdog_lease, kWatchdogTimeout, /*end_offset=*/0);
+  const TimePoint expiry = std::min(exported.lease.expiry, GetGrantExpiry(node.inode()));
+  return expiry >= runtime_.GetDeadline(kMinLeaseDuration) ? kTimeout : 0s;
+}
+
+TimePoint DirectoryTimeouts::GetRowExpiry(const ExportedAttributes& exported) {
+  return MayCacheAttributes(exported) ? TimePoint::min()
+                                      : GetGrantExpiry(InodeId{exported.attributes.inode()});
+}
+
+Task<> DirectoryTimeouts::WaitForOutdatedEntries(KernelNode directory) {
+  const TimePoint now = runtime_.GetTime();
+  const TimePoint jiffy_time = inspector_.ReadJiffyClock();
+  std::vector<std::shared_ptr<Entry>> suspect_entries;
+  VisitEntries(directory.inode(), std::nullopt, [&](const auto& entry) {
+    if (entry->grant_expiry >= now + kMinLeaseDuration || !MayBeCached(*entry, jiffy_time)) return;
+    RenewGrant(*entry);
+    if (entry->grant_expiry <= now) suspect_entries.push_back(entry);
+  });
+  for (const std::shared_ptr<Entry>& entry : suspect_entries) {
+    const auto attributes =
+        co_await RunUntil(client_.Lookup(GetRootCredentials(), directory.inode(),
+                                         entry->lookup.name, Freshness::kDirectoryPermissions),
+                          WaitUntilHarmless(entry));
+    if (!attributes) continue;
+    if (*attributes && InodeId{(*attributes)->inode()} == entry->node.inode()) {
+      RenewGrant(*entry);
+      continue;
+    }
+    if (!entry->is_being_removed) {
+      kDelayedWalkCount.Increment();
+      entry_suspensions_.Store(directory.inode(), runtime_.GetDeadline(kEntrySuspension));
+    }
+    co_await WaitUntilHarmless(entry);
+  }
+}
+
+void DirectoryTimeouts::SuspendAttributes(InodeId directory) {
+  attribute_suspensions_.Store(directory, runtime_.GetDeadline(kAttributeSuspension));
+  EndAttributes(directory);
+}
+
+void DirectoryTimeouts::SuspendAllAttributes() {
+  suspension_end_time_ = runtime_.GetDeadline(kAttributeSuspension);
+  for (const auto& [directory, cached] : std::exchange(attributes_, {})) {
+    if (cached.watchdog_lease) hooks_.invalidate_attributes(cached.node);
+  }
+}
+
+void DirectoryTimeouts::BeginRemoval(const Location& location) {
+  VisitEntries(KernelNode(location.first).inode(), location.second, [&](const auto& entry) {
+    entry->is_being_removed |= entry->lookup.parent_node_id == location.first;
+  });
+}
+
+// The lock of the parent excludes other lookups than revalidations, which hash no entry.
+void DirectoryTimeouts::EndRemoval(CallingThread& request, const Location& location) {
+  VisitEntries(KernelNode(location.first).inode(), location.second, [&](const auto& entry) {
+    if (entry->is_being_removed && entry->lookup.parent_node_id == location.first)
+      entry->removal = {.thread = request.shared_thread()};
+  });
+}
+
+void DirectoryTimeouts::RecordMove(const Location& source, const Location& target) {
+  std::vector<std::shared_ptr<Entry>> copies;
+  hooks_.apply_table_hits();
+  VisitEntries(KernelNode(source.first).inode(), source.second, [&](const auto& entry) {
+    if (entry->lookup.parent_node_id != source.first) return;
+    PollThreads(*entry);
+    if (!MayBeCached(*entry, inspector_.ReadJiffyClock())) return;
+    copies.push_back(
+        std::make_shared<Entry>(entry->lookup, entry->node, entry->recipients, entry->expiry));
+  });
+  for (const std::shared_ptr<Entry>& copy : copies) {
+    std::tie(copy->lookup.parent_node_id, copy->lookup.name) = target;
+    entries_.emplace(std::pair(KernelNode(target.first).inode(), target.second), copy);
+    RevokeEntry(*copy);
+  }
+}
+
+void DirectoryTimeouts::RecordEviction() {
+  SuspendAllAttributes();
+  for (const auto& [key, entry] : entries_) RevokeEntry(*entry);
+}
+
+Task<std::vector<LookupHistory::Lookup>> DirectoryTimeouts::FindRenameSources(
+    CallingThread& request, bool has_found_file) {
+  std::vector<LookupHistory::Lookup> sources;
+  const LookupHistory& history = request.lookup_history();
+  // The kernel refuses to replace a file with a directory, so only an outdated source matters.
+  if (entries_.empty() || history.previous().node_id != 0 ||
+      (has_found_file && runtime_.GetTime() >= rename_check_end_time_)) {
+    co_return sources;
+  }
+  const SystemCall call = co_await request.ReadLookupCall();
+  const std::optional<RenameNames> names = co_await ReadRenameNames(request, call);
+  if (!names || names->target != history.last().name ||
+      (history.is_destination() && names->source == history.previous().name)) {
+    co_return sources;
+  }
+  const TimePoint now = runtime_.GetTime();
+  for (const auto& [key, entry] : entries_) {
+    if (key.second != names->source || entry->removal ||
+        (key.second == names->target &&
+         entry->lookup.parent_node_id == history.last().parent_node_id)) {
+      continue;
+    }
+    sources.insert(entry->grant_expiry <= now ? sources.begin() : sources.end(), entry->lookup);
+  }
+  co_return sources;
+}
+
+void DirectoryTimeouts::InvalidateAttributes(InodeId inode) {
+  table_.InvalidateAttributes(inode);
+  EndAttributes(inode);
+}
+
+void DirectoryTimeouts::InvalidateEntry(InodeId directory, std::string_view name) {
+  table_.InvalidateEntry(directory, name);
+  VisitEntries(directory, name, [this](const auto& entry) { RevokeEntry(*entry); });
+}
+
+void DirectoryTimeouts::InvalidateAllEntries(InodeId directory) {
+  table_.InvalidateAllEntries(directory);
+  VisitEntries(directory, std::nullopt, [this](const auto& entry) { RevokeEntry(*entry); });
+}
+
+bool DirectoryTimeouts::IsSuspended(const SuspensionMap& suspensions, InodeId directory) const {
+  const TimePoint* const end_time = suspensions.FindPointer(directory);
+  return end_time != nullptr && runtime_.GetTime() < *end_time;
+}
+
+// A stat gets the same cached attributes as a permission check, so the times must be granted too.
+bool DirectoryTimeouts::MayCacheAttributes(const ExportedAttributes& exported) const {
+  return is_enabled_ && exported.is_exact && runtime_.GetTime() >= suspension_end_time_ &&
+         !IsSuspended(attribute_suspensions_, InodeId{exported.attributes.inode()});
+}
+
+void DirectoryTimeouts::EndAttributes(InodeId directory) {
+  const auto cached = attributes_.extract(directory);
+  if (cached && cached.mapped().watchdog_lease) hooks_.invalidate_attributes(cached.mapped().node);
+}
+
+void DirectoryTimeouts::VisitEntries(
+    InodeId directory, std::optional<std::string_view> name,
+    absl::FunctionRef<void(const std::shared_ptr<Entry>&)> visit) const {
+  for (auto entry = entries_.lower_bound({directory, std::string(name.value_or(""))});
+       entry != entries_.end() && entry->first.first == directory &&
+       (!name || entry->first.second == *name);
+       ++entry) {
+    visit(entry->second);
+  }
+}
+
+TimePoint DirectoryTimeouts::GetGrantExpiry(InodeId directory) const {
+  const TimePoint jiffy_time = inspector_.ReadJiffyClock();
+  TimePoint expiry = TimePoint::max();
+  VisitEntries(directory, std::nullopt, [&](const auto& entry) {
+    if (MayBeCached(*entry, jiffy_time)) expiry = std::min(expiry, entry->grant_expiry);
+  });
+  return expiry;
+}
+
+void DirectoryTimeouts::RenewGrant(Entry& entry) {
+  const auto exported =
+      client_.ExportEntry(KernelNode(entry.lookup.parent_node_id).inode(), entry.lookup.name);
+  if (!exported || exported->inode != entry.node.inode()) return;
+  entry.grant_expiry = exported->lease.expiry;
+  entry.is_being_removed = false;
+}
+
+void DirectoryTimeouts::RevokeEntry(Entry& entry) {
+  const bool was_granted = std::exchange(entry.grant_expiry, {}) != TimePoint();
+  const TimePoint jiffy_time = inspector_.ReadJiffyClock();
+  if (was_granted && !entry.is_being_removed && MayBeCached(entry, jiffy_time - kEntryRetention)) {
+    rename_check_end_time_ = runtime_.GetDeadline(kEntryRetention);
+    table_.CheckRenamesUntil(rename_check_end_time_);
+  }
+  if (!MayBeCached(entry, jiffy_time)) return;
+  const InodeId parent = KernelNode(entry.lookup.parent_node_id).inode();
+  table_.LimitDirectory(parent, TimePoint::min());
+  EndAttributes(parent);
+}
+
+// Call after `apply_table_hits`.
+void DirectoryTimeouts::PollThreads(Entry& entry) {
+  const auto has_stored_reply = [this](Recipient& recipient) {
+    if (recipient.reply.HasNextRequest()) return true;
+    if (runtime_.GetTime() < recipient.send_time + kMaxReclaimDuration &&
+        inspector_.ReadState(recipient.reply.thread->thread_id()) ==
+            ThreadState::kUninterruptible) {
+      return false;
+    }
+    return recipient.reply.CheckApplied(inspector_);
+  };
+  if (std::erase_if(entry.recipients, has_stored_reply) > 0)
+    entry.expiry = inspector_.ReadClock() + kTimeout;
+  if (entry.removal && MayBeCached(entry, inspector_.ReadJiffyClock()) &&
+      entry.removal->CheckApplied(inspector_)) {
+    entry.recipients.clear();
+    entry.expiry = {};
+  }
+}
+
+Task<> DirectoryTimeouts::WaitUntilHarmless(std::shared_ptr<Entry> entry) {
+  for (Duration delay = kMinPollInterval;; delay = std::min(2 * delay, kMaxPollInterval)) {
+    hooks_.apply_table_hits();
+    PollThreads(*entry);
+    if (runtime_.GetTime() < entry->grant_expiry ||
+        !MayBeCached(*entry, inspector_.ReadJiffyClock())) {
+      co_return;
+    }
+    co_await runtime_.Sleep(delay);
+  }
+}
+
+void DirectoryTimeouts::StartSweepTimer() {
+  if (sweep_timer_.is_armed()) return;
+  runtime_.StartTimer(sweep_timer_, runtime_.GetDeadline(kSweepInterval),
+                      [this] { SweepRecords(); });
+}
+
+void DirectoryTimeouts::SweepRecords() {
+  const TimePoint idle_time = runtime_.GetTime() - kSweepInterval;
+  absl::erase_if(attributes_, [&](const auto& item) {
+    const CachedAttributes& cached = item.second;
+    if (cached.last_reply_time > idle_time) return false;
+    if (cached.watchdog_lease) hooks_.invalidate_attributes(cached.node);
+    return true;
+  });
+  hooks_.apply_table_hits();
+  const TimePoint retention_time = inspector_.ReadJiffyClock() - kEntryRetention;
+  bool has_recipients = false;
+  absl::erase_if(entries_, [&](const auto& item) {
+    Entry& entry = *item.second;
+    if (!entry.recipients.empty()) PollThreads(entry);
+    has_recipients |= !entry.recipients.empty();
+    return !MayBeCached(entry, retention_time);
+  });
+  if (has_recipients || !attributes_.empty()) StartSweepTimer();
+}
+
+}  // namespace epochfs::fuse
