@@ -33,6 +33,8 @@ struct ShardContext {
   const JournalManifest& journal_manifest;
   // Requests a checkpoint of the acknowledged transactions, which a rollback then keeps.
   std::function<Task<>()> wait_for_checkpoint;
+  // No earlier writer has completed a transaction for a request that was sent after this time.
+  TimePoint previous_lease_end_time;
 
   const ClusterMap& map() const { return map_follower.map(); }
 

@@ -30,6 +30,12 @@ const Counter kRewrittenByteCount("epochfs_stream_rewritten_bytes_total",
 struct FenceResult {
   std::vector<NodeId> nodes;
   uint64_t shortest_length = UINT64_MAX;
+  TimePoint last_request_time = TimePoint::min();  // The latest that any of them may have accepted.
+};
+
+struct FencedSegment {
+  std::vector<StoredPart> parts;  // Those that every fenced replica has.
+  TimePoint last_request_time;    // An upper bound.
 };
 
 Task<Result<pb::QuerySegmentResponse>> QueryReplica(StorageClient& storage, NodeId node_id,
@@ -62,6 +68,10 @@ Task<FenceResult> FenceReplicas(StorageClient& storage, const pb::QuerySegmentRe
       if (response) {
         result.nodes.push_back(node_id);
         result.shortest_length = std::min(result.shortest_length, response->length());
+        // The node's clock may be 5% faster.
+        const Duration idle_duration = Duration(response->writer_idle_ns()) * 20 / 21;
+        result.last_request_time =
+            std::max(result.last_request_time, storage.runtime().GetTime() - idle_duration);
       }
       std::erase(awaited_nodes, node_id);
       answered.NotifyAll();
@@ -108,43 +118,49 @@ bool WillAbsentMemberCatchUp(const ClusterMap& map, const GroupMembers& members,
          });
 }
 
-// Fences at least one trusted replica, and returns the records that every fenced replica has.
-Task<Result<std::vector<StoredPart>>> TryFenceSegment(StorageClient& storage,
-                                                      const pb::SegmentGrant& segment) {
+// Fences at least one trusted replica.
+Task<Result<FencedSegment>> TryFenceSegment(StorageClient& storage, const pb::SegmentGrant& segment,
+                                            InstanceId writer_id) {
   const ReplicaGroup* group = storage.FindGroup(GroupId{segment.group_id()});
   // A group leaves the map only when it holds no record.
-  if (group == nullptr) co_return std::vector<StoredPart>{};
-  const pb::QuerySegmentRequest query =
-      MakeFenceQuery(storage, SegmentId{segment.segment_id()}, *group);
+  if (group == nullptr) co_return FencedSegment{.last_request_time = storage.runtime().GetTime()};
+  pb::QuerySegmentRequest query = MakeFenceQuery(storage, SegmentId{segment.segment_id()}, *group);
+  // At another version, the members' processes may not be those that the writer has used.
+  if (group->version == segment.group_version()) query.set_writer_instance_id(ToInteger(writer_id));
   const GroupMembers members = group->node_ids;
   const FenceResult fence = co_await FenceReplicas(storage, query, members);
   Result<std::vector<StoredPart>> parts = MakeError(
       ErrorCode::kUntrusted, "no trusted replica of group_id={} answered", segment.group_id());
   for (const NodeId node_id : fence.nodes) {
     parts = co_await ListParts(storage, node_id, segment, query, fence.shortest_length);
-    if (!parts) continue;
-    for (StoredPart& part : *parts) {
-      part.has_all_replicas = fence.nodes.size() == kReplicaCount;
-      part.will_have_all_replicas = WillAbsentMemberCatchUp(storage.map(), members, fence);
-    }
-    break;
+    if (parts) break;
   }
-  co_return parts;
+  CO_RETURN_IF_ERROR(parts);
+  for (StoredPart& part : *parts) {
+    part.has_all_replicas = fence.nodes.size() == kReplicaCount;
+    part.will_have_all_replicas = WillAbsentMemberCatchUp(storage.map(), members, fence);
+  }
+  co_return FencedSegment{*std::move(parts), fence.last_request_time};
 }
 
+// Raises `last_request_time` to that of `segment`.
 Task<> CollectSegment(StorageClient& storage, const RecoveryRequest& request,
-                      const pb::SegmentGrant& segment, WriteAssembler& assembler) {
+                      const pb::SegmentGrant& segment, WriteAssembler& assembler,
+                      TimePoint& last_request_time) {
   co_await storage.WaitForEpoch(std::max(request.blocklist_epoch, Epoch{segment.epoch()}));
+  const InstanceId writer_id =
+      request.last_request != nullptr ? request.last_request->writer_id : InstanceId{};
   Backoff backoff(storage.runtime(), 10ms, 500ms);
-  auto parts = co_await TryFenceSegment(storage, segment);
-  while (!parts) {
+  auto fenced = co_await TryFenceSegment(storage, segment, writer_id);
+  while (!fenced) {
     LOG(kDebug, "recovery waits for segment_id={}: {}", segment.segment_id(),
-        parts.error().message);
+        fenced.error().message);
     storage.runtime().ReachTracePoint("stream.recovery_waiting");
     co_await backoff.Wait();
-    parts = co_await TryFenceSegment(storage, segment);
+    fenced = co_await TryFenceSegment(storage, segment, writer_id);
   }
-  for (StoredPart& part : *parts) {
+  last_request_time = std::max(last_request_time, fenced->last_request_time);
+  for (StoredPart& part : fenced->parts) {
     if (StreamId{part.header.stream_id()} == request.stream_id) assembler.AddPart(std::move(part));
   }
 }
@@ -237,12 +253,21 @@ Task<Result<std::vector<StreamWrite>>> RecoverStream(StorageClient& storage,
                                                      RecoveryRequest request,
                                                      SegmentAllocator* rewrite_allocator) {
   WriteAssembler assembler(request.committed_sequence);
+  TimePoint last_request_time = TimePoint::min();
   TaskScope queries;
   for (const pb::SegmentGrant& segment : request.segments) {
-    queries.Spawn(CollectSegment(storage, request, segment, assembler));
+    queries.Spawn(CollectSegment(storage, request, segment, assembler, last_request_time));
   }
   co_await queries.Join();
   storage.runtime().ReachTracePoint("stream.recovery_fenced");
+  if (request.last_request != nullptr) {
+    // An acknowledged write after the commit was sent later than any request to the segments that
+    // the commit deregistered, and each replica of one of `request.segments` has accepted it.
+    const bool is_known = assembler.acknowledged_sequence() > request.committed_sequence &&
+                          !request.should_skip_lost_writes;
+    request.last_request->max_send_time =
+        is_known ? last_request_time : storage.runtime().GetTime();
+  }
 
   std::vector<std::vector<StoredPart>> parts_by_write;
   while (true) {

@@ -9,6 +9,14 @@
 
 namespace epochfs {
 
+// When a writer in the metadata pool last had an append or a fence check accepted.
+struct LastRequest {
+  InstanceId writer_id{};
+  // Set by RecoverStream: an upper bound of the time at which the writer sent any request that
+  // three replicas accepted, also in a segment that is no longer registered.
+  TimePoint max_send_time;
+};
+
 struct RecoveryRequest {
   StreamId stream_id{};
   // Every segment registered for the writer, spares included, listed after registration closed.
@@ -25,6 +33,7 @@ struct RecoveryRequest {
   pb::SpaceClass tail_space_class = pb::SPACE_CLASS_REPAIR;  // For the copy of the tail.
   // The committed size of a file. If it is set, the appends in the tail may stay where they are.
   std::optional<uint64_t> file_size;
+  LastRequest* last_request = nullptr;  // Optional.
 };
 
 // Fences a dead writer's segments and returns the longest gap-free run of complete writes after

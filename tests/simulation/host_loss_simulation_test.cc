@@ -18,15 +18,17 @@ constexpr size_t kDomainCount = 5;
 constexpr size_t kMapServerCount = 3;
 constexpr size_t kClientCount = 4;
 constexpr Duration kMaxStall = 5s;
+constexpr DurationRange kDataCenterLatency{1ms, 2ms};  // One way.
 constexpr uint16_t kPort = 7000;
 
 enum class Fault : uint8_t { kKill, kPowerLoss };
 
-// Five failure domains, each with an etcd member and `scale` metadata servers and storage nodes.
-// The first three have a map server. At scale 1, a domain stands for a host.
+// Five failure domains, each with an etcd member and `scale` metadata servers, and
+// `nodes_per_server` storage nodes for each of those. The first three have a map server. At scale
+// 1, a domain stands for a host.
 class DomainCluster {
  public:
-  DomainCluster(uint64_t seed, size_t scale)
+  DomainCluster(uint64_t seed, size_t scale, size_t nodes_per_server = 1)
       : simulator_(seed), shard_count_(kDomainCount * scale) {
     for (size_t index = 0; index < kMapServerCount; ++index)
       map_addresses_.push_back(fmt::format("map-{}:{}", index, kPort));
@@ -36,8 +38,10 @@ class DomainCluster {
     for (size_t count = 0; count < kMapServerCount; ++count)
       AddMapServer((first_index + count) % kMapServerCount);
     for (size_t index = 0; index < shard_count_; ++index) {
-      AddServer<StorageNode, StorageNodeOptions>(fmt::format("storage-{:02}", index),
-                                                 index / scale);
+      for (size_t count = 0; count < nodes_per_server; ++count) {
+        AddServer<StorageNode, StorageNodeOptions>(
+            fmt::format("storage-{:02}", index * nodes_per_server + count), index / scale);
+      }
       AddServer<MetadataServer, MetadataServerOptions>(fmt::format("metadata-{:02}", index),
                                                        index / scale);
     }
@@ -50,6 +54,19 @@ class DomainCluster {
   }
   ~DomainCluster() { simulator_.Shutdown(); }
 
+  Simulator& simulator() { return simulator_; }
+  // Makes the fault of domain 0 affect only its last metadata server.
+  void RestrictFaultToMetadataServer() { domains_[0] = {domains_[0].back()}; }
+  // Adds a client that has a session with every shard, and that fails with domain 0.
+  void AddFailingClient() {
+    SimulatedProcess& process = simulator_.AddProcess("failing-client");
+    Client& client = clients_.emplace_back(process, map_addresses_).client;
+    EXPECT_OK(simulator_.Run(client.Start()));
+    for (uint32_t index = 0; index < shard_count_; ++index)
+      std::ignore = simulator_.Run(client.GetAttributes(MakeInodeId(ShardId{index}, 1'000'000)));
+    paused_process_ = &process;
+  }
+
   // Stops the domains `domain_indexes` under load, `gap` after one another. Returns the longest
   // time that a client took to write or read one file.
   Duration MeasureLongestStall(const std::vector<size_t>& domain_indexes, Fault fault,
@@ -57,6 +74,7 @@ class DomainCluster {
     TaskScope workers;
     for (size_t index = 0; index < 2 * shard_count_; ++index) workers.Spawn(RunWorker(index));
     simulator_.RunFor(2s + simulator_.driver().GetRandom(1000) * 1ms);
+    if (paused_process_ != nullptr) paused_process_->Pause();
     for (const size_t index : domain_indexes) {
       for (SimulatedProcess* process : domains_[index])
         fault == Fault::kKill ? process->Crash() : process->CutPower();
@@ -134,6 +152,7 @@ class DomainCluster {
   std::vector<Address> map_addresses_;
   std::array<std::vector<SimulatedProcess*>, kDomainCount> domains_;
   std::list<ClientProcess> clients_;
+  SimulatedProcess* paused_process_ = nullptr;
   bool should_stop_ = false;
   Duration longest_stall_{};
 };
@@ -164,6 +183,32 @@ TEST_P(HostLossSimulationTest, AnyDomainOfFiveStallsCallsForAtMostFiveSeconds) {
   for (const uint64_t seed : GetTestSeeds(1)) {
     for (size_t index = 0; index < kDomainCount; ++index)
       ExpectShortStall(seed, /*scale=*/2, {index});
+  }
+}
+
+// A writer that had to discover each silent node by a timeout would wait until the map has them.
+TEST_P(HostLossSimulationTest, DomainWithManyStorageNodesStallsCallsForAtMostFiveSeconds) {
+  for (const uint64_t seed : GetTestSeeds(1)) {
+    for (size_t index = 0; index < kDomainCount; ++index) {
+      DomainCluster cluster(seed, /*scale=*/2, /*nodes_per_server=*/12);
+      cluster.simulator().network().SetLatency(kDataCenterLatency);
+      const Duration stall = cluster.MeasureLongestStall({index}, GetParam());
+      LOG(kInfo, "seed={} domain_index={} stall_s={:.2f}", seed, index, ToSeconds(stall));
+      EXPECT_LE(stall / 1ms, kMaxStall / 1ms) << "seed=" << seed << " domain_index=" << index;
+    }
+  }
+}
+
+// The successor cannot end its wait early, because one session never reconnects.
+TEST_P(HostLossSimulationTest, MetadataServerAndClientStallCallsForAtMostThreeSeconds) {
+  for (const uint64_t seed : GetTestSeeds(4)) {
+    DomainCluster cluster(seed, /*scale=*/1);
+    cluster.simulator().network().SetLatency(kDataCenterLatency);
+    cluster.RestrictFaultToMetadataServer();
+    cluster.AddFailingClient();
+    const Duration stall = cluster.MeasureLongestStall({0}, GetParam());
+    LOG(kInfo, "seed={} stall_s={:.2f}", seed, ToSeconds(stall));
+    EXPECT_LE(stall / 1ms, 3000) << "seed=" << seed;
   }
 }
 

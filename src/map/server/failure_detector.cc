@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "map/replica_group.h"
+
 namespace epochfs {
 namespace {
 
@@ -12,6 +14,9 @@ constexpr Duration kStabilityDelay = 1s;
 // Extends the heartbeat timeout until another server confirms the silence.
 constexpr Duration kUnconfirmedSilenceGrace = 20s;
 constexpr int kLateIntervalCount = 2;
+
+constexpr size_t kMinSilentDomainNodeCount = 4;
+constexpr Duration kMinDomainSilence = kLateIntervalCount * kMetadataHeartbeatTiming.interval;
 
 constexpr int kHeartbeatsPerAddressCheck = 4;
 // If no address has answered for this long, the map servers' own network is at fault.
@@ -25,7 +30,8 @@ constexpr int kMinReportingDomainCount = 2;
 
 void FailureDetector::Tick(Duration sleep_duration) {
   observed_time_ += kTickInterval;
-  if (sleep_duration < kMinLeaderPause) return;
+  if (sleep_duration < kMinLeaderPause) return FailNodesOfSilentDomains();
+  for (auto& [name, domain] : domains_) domain.heartbeat_time = observed_time_ + kDiscoveryGrace;
   for (auto& [instance_id, server] : servers_) {
     if (!HasTimedOut(server)) {
       server.failure_time = std::max(server.failure_time, observed_time_ + kDiscoveryGrace);
@@ -33,8 +39,48 @@ void FailureDetector::Tick(Duration sleep_duration) {
   }
 }
 
-void FailureDetector::Add(InstanceId instance_id, HeartbeatTiming timing) {
+void FailureDetector::FailNodesOfSilentDomains() {
+  for (auto& [name, domain] : domains_) domain.node_count = domain.silent_node_count = 0;
+  for (const auto& [instance_id, server] : servers_) {
+    if (!server.is_storage_node()) continue;
+    ++server.domain->node_count;
+    if (server.is_silence_confirmed) ++server.domain->silent_node_count;
+  }
+  const auto is_working = [](const auto& entry) {
+    return entry.second.node_count > 2 * entry.second.silent_node_count;
+  };
+  // Otherwise writers would gain nothing, and the cause may be an overload of the whole cluster.
+  if (std::cmp_less(std::ranges::count_if(domains_, is_working), kReplicaCount)) return;
+  for (auto& [instance_id, server] : servers_) {
+    const Domain& domain = *server.domain;
+    if (server.is_storage_node() && server.is_silence_confirmed &&
+        domain.node_count >= kMinSilentDomainNodeCount &&
+        2 * domain.silent_node_count > domain.node_count &&
+        IsDomainSilent(domain, kMetadataHeartbeatTiming.timeout)) {
+      server.failure_time = std::min(server.failure_time, observed_time_);
+    }
+  }
+}
+
+void FailureDetector::ScheduleDomainProbe(Domain& domain) {
+  if (domain.node_count < kMinSilentDomainNodeCount || observed_time_ < domain.next_probe_time ||
+      !IsDomainSilent(domain, kMinDomainSilence)) {
+    return;
+  }
+  domain.next_probe_time = observed_time_ + kStorageHeartbeatTiming.interval;
+  for (auto& [instance_id, server] : servers_) {
+    if (server.domain == &domain) server.next_probe_time = observed_time_;
+  }
+}
+
+bool FailureDetector::IsDomainSilent(const Domain& domain, Duration min_duration) const {
+  return !domain.heartbeat_time || observed_time_ - *domain.heartbeat_time >= min_duration;
+}
+
+void FailureDetector::Add(InstanceId instance_id, HeartbeatTiming timing,
+                          const std::string& failure_domain) {
   servers_[instance_id] = {.timing = timing,
+                           .domain = &domains_[failure_domain],
                            .failure_time = observed_time_ + kDiscoveryGrace + timing.timeout,
                            .next_probe_time = observed_time_ + (kDiscoveryGrace / 2)};
 }
@@ -46,6 +92,7 @@ void FailureDetector::RecordHeartbeat(InstanceId instance_id, Duration disk_stal
     server.stable_time = observed_time_ + kStabilityDelay;
   }
   server.heartbeat_time = observed_time_;
+  server.domain->heartbeat_time = std::max(server.domain->heartbeat_time, server.heartbeat_time);
   server.was_address_silent_at_heartbeat = server.is_address_silent;
   server.is_silence_confirmed = false;
   server.disk_stall_duration = disk_stall_duration;
@@ -83,7 +130,8 @@ void FailureDetector::RecordAddressCheck(InstanceId instance_id, bool has_answer
 
 void FailureDetector::ConfirmSilence(InstanceId instance_id) {
   Server& server = servers_.at(instance_id);
-  if (!IsHeartbeatRecent(server)) server.is_silence_confirmed = true;
+  if (!IsHeartbeatRecent(server) || IsDomainSilent(*server.domain, kMinDomainSilence))
+    server.is_silence_confirmed = true;
 }
 
 void FailureDetector::RecordPeerTimeout(InstanceId instance_id,
@@ -142,9 +190,15 @@ bool FailureDetector::IsStable(InstanceId instance_id) const {
 }
 
 std::vector<InstanceId> FailureDetector::TakeInstancesToProbe() {
+  const auto is_due = [this](const Server& server) {
+    return observed_time_ >= server.next_probe_time && !HasTimedOut(server);
+  };
+  for (const auto& [instance_id, server] : servers_) {
+    if (is_due(server)) ScheduleDomainProbe(*server.domain);
+  }
   std::vector<InstanceId> instance_ids;
   for (auto& [instance_id, server] : servers_) {
-    if (observed_time_ >= server.next_probe_time && !HasTimedOut(server)) {
+    if (is_due(server)) {
       server.next_probe_time = observed_time_ + server.timing.interval;
       server.was_probed = true;
       instance_ids.push_back(instance_id);

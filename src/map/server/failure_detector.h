@@ -2,6 +2,7 @@
 
 #include <absl/container/btree_map.h>
 
+#include <map>
 #include <optional>
 #include <string>
 #include <vector>
@@ -27,6 +28,9 @@ enum class Liveness : uint8_t { kUnknown, kAlive, kFailed };
 // Decides which server instances have failed. Performs no I/O.
 // Its timers use the time that it has observed: a gap between ticks counts as one tick, so a pause
 // or an overload of the leader itself makes no server fail.
+//
+// The storage nodes of a failure domain that is silent as a whole fail as early as its metadata
+// servers. Writers avoid single nodes by themselves, but need one timeout for each.
 class FailureDetector {
  public:
   static constexpr Duration kTickInterval = 100ms;
@@ -37,7 +41,7 @@ class FailureDetector {
   Duration observed_time() const { return observed_time_; }
 
   // Starts or stops the monitoring of an instance. The other methods require a monitored instance.
-  void Add(InstanceId instance_id, HeartbeatTiming timing);
+  void Add(InstanceId instance_id, HeartbeatTiming timing, const std::string& failure_domain);
   void Remove(InstanceId instance_id) { servers_.erase(instance_id); }
 
   void RecordHeartbeat(InstanceId instance_id, Duration disk_stall_duration = {});
@@ -80,8 +84,18 @@ class FailureDetector {
     Duration first_time;
     Duration last_time;
   };
+  struct Domain {
+    std::optional<Duration> heartbeat_time;  // The latest of any server.
+    Duration next_probe_time{};              // For all of its nodes together.
+    // At the last tick.
+    size_t node_count = 0;
+    size_t silent_node_count = 0;
+  };
   struct Server {
+    bool is_storage_node() const { return timing.timeout == kStorageHeartbeatTiming.timeout; }
+
     HeartbeatTiming timing;
+    Domain* domain = nullptr;
     Duration failure_time{};
     Duration next_probe_time{};
     Duration stable_time{};
@@ -97,12 +111,17 @@ class FailureDetector {
     absl::btree_map<std::string, PeerReports> reports_by_domain;
   };
 
+  void FailNodesOfSilentDomains();
+  // Makes the nodes of `domain` due for a probe if it has several, and none sends heartbeats.
+  void ScheduleDomainProbe(Domain& domain);
+  bool IsDomainSilent(const Domain& domain, Duration min_duration) const;
   bool HasTimedOut(const Server& server) const;
   bool IsHeartbeatRecent(const Server& server) const;
 
   Duration observed_time_{};
   std::optional<Duration> last_answer_time_;  // Of any address.
   absl::btree_map<InstanceId, Server> servers_;
+  std::map<std::string, Domain> domains_;  // By name. Never removed.
 };
 
 }  // namespace epochfs

@@ -66,7 +66,7 @@ void ServerMonitor::AddServer(const Info& info, NodeId node_id) {
                            .name = info.name(),
                            .address = info.address(),
                            .failure_domain = info.failure_domain()};
-  detector_.Add(instance_id, GetHeartbeatTiming(node_id));
+  detector_.Add(instance_id, GetHeartbeatTiming(node_id), info.failure_domain());
 }
 
 void ServerMonitor::RemoveServer(InstanceId instance_id) {
@@ -152,8 +152,15 @@ Task<Result<pb::HeartbeatResponse>> ServerMonitor::HandleHeartbeat(
   // The shard assigner judges a metadata server's disk.
   detector_.RecordHeartbeat(context.instance_id,
                             (node_id == NodeId{} ? 0 : request.disk().stall_ms()) * 1ms);
+  // A server that has taken over a failed one's shard is busier than its peers, as any other would
+  // be.
+  const auto is_active = [](const pb::ShardReport& shard) {
+    return shard.writer_instance_id() != 0;
+  };
+  const int64_t shard_count =
+      std::max<int64_t>(std::ranges::count_if(request.shards(), is_active), 1);
   slow_servers_.RecordLatency(context.instance_id, node_id == NodeId{} ? "metadata" : "storage",
-                              Duration(request.response_delay_ns()));
+                              Duration(request.response_delay_ns()) / shard_count);
   if (node_id == NodeId{}) {
     shard_assigner_.RecordHeartbeat(context.instance_id, request);
   } else {

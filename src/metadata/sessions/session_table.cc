@@ -22,6 +22,11 @@ constexpr char kSilenceFlag = 's';
 // Just above the time between two polls, and between two forwarded renewals.
 constexpr Duration kMinStoredSilence = 3s;
 constexpr Duration kMinStoredPassiveSilence = 4s;
+// For a session that has a stream or a lock, or that another client waits for.
+constexpr Duration kMinStoredBlockingSilence = 1s;
+// How much of the time without a server counts toward an eviction. After a longer outage, a client
+// still has the duration of a lease to reconnect.
+constexpr Duration kMaxCountedOutage = 2s;
 
 // Allows for different clock rates, like the wait for the previous writer's lease.
 constexpr Duration kConfirmationWaitDuration =
@@ -43,6 +48,14 @@ Duration DecodeSilence(std::string_view flags) {
     return {};
   }
   return std::chrono::milliseconds(silence_ms);
+}
+
+Duration GetMinStoredSilence(Session& session) {
+  if (!session.grants.revoked_grants.empty() || !session.kernel_check_ages.empty() ||
+      !session.locked_inodes.empty() || !session.grants.ListWriteGrants().empty()) {
+    return kMinStoredBlockingSilence;
+  }
+  return session.is_passive ? kMinStoredPassiveSilence : kMinStoredSilence;
 }
 
 // Includes the files whose Create response the client has not received.
@@ -82,8 +95,11 @@ Task<Status> SessionTable::LoadSessions() {
         session.grants.confirms_writer = is_library || session.grants.is_mount;
         session.is_established = !flags.contains(kUnestablishedFlag);
         session.is_durably_established = session.is_established;
-        StartLease(session,
-                   DecodeSilence(flags));  // The previous writer may have served until now.
+        const Duration stored_silence = DecodeSilence(flags);
+        const Duration outage =
+            std::min(shard_.runtime.GetTime() - shard_.previous_lease_end_time, kMaxCountedOutage);
+        StartLease(session, std::min(stored_silence + outage, kSessionLease));
+        if (stored_silence > 0s) session.stored_silence = stored_silence;
         capabilities_.reconnect_window().AddHolder(session.instance_id(), !is_library);
         capabilities_.SetOpenFilesUnknown(session.grants, true);
         return Status{};
@@ -101,8 +117,10 @@ Task<Status> SessionTable::LoadSessions() {
 
 Task<> SessionTable::NarrowReconnectWindow() {
   ReconnectWindow& window = capabilities_.reconnect_window();
-  // No earlier writer has been confirmed since this one started, so the unrecorded grants end.
-  co_await RunUntil(window.WaitUntilClosed(), shard_.runtime.Sleep(kConfirmationWaitDuration));
+  // No earlier writer has been confirmed since its lease ended, so the unrecorded grants end.
+  const TimePoint expiry = shard_.previous_lease_end_time + kConfirmationWaitDuration;
+  co_await RunUntil(window.WaitUntilClosed(),
+                    shard_.runtime.Sleep(std::max(expiry - shard_.runtime.GetTime(), 0ns)));
   if (window.is_open()) {
     const auto add_grant = [&](InstanceId id, uint64_t hash) { window.AddRecordedGrant(id, hash); };
     if (const Status status = co_await grant_log_.VisitInheritedGrants(add_grant)) {
@@ -204,9 +222,9 @@ void SessionTable::StoreSilence(Transaction& transaction, Session& session) cons
   const Duration silence =
       std::min({session.idle_duration,
                 shard_.runtime.GetTime() - (session.lease_expiry - kSessionLease), kSessionLease});
-  if (silence < (session.is_passive ? kMinStoredPassiveSilence : kMinStoredSilence) ||
-      silence <= session.stored_silence || !session.is_durably_established ||
-      !session.grants.confirms_writer || !transaction.ReserveOptionalSpace()) {
+  if (silence < GetMinStoredSilence(session) || silence <= session.stored_silence ||
+      !session.is_durably_established || !session.grants.confirms_writer ||
+      !transaction.ReserveOptionalSpace()) {
     return;
   }
   transaction.Put(
@@ -219,7 +237,7 @@ void SessionTable::StoreSilence(Transaction& transaction, Session& session) cons
 void SessionTable::StartLease(Session& session, Duration silence) const {
   session.lease_expiry = shard_.runtime.GetTime() + kSessionLease - silence;
   session.idle_duration = silence;
-  if (session.stored_silence || silence > 0s) session.stored_silence = silence;
+  if (session.stored_silence) session.stored_silence = Duration{};
 }
 
 void SessionTable::ExpireSession(Session& session) {

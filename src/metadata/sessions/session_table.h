@@ -39,8 +39,8 @@ class SessionTable {
   static void StoreAsEstablished(Transaction& transaction, const Session& session);
   // The lease may be stated in a response once `transaction` has succeeded.
   void RenewLease(Transaction& transaction, Session& session) const;
-  // Journals how long an overdue client has been silent, so that a successor does not start its
-  // lease and its eviction timer again. Does nothing for other sessions, or without space.
+  // Journals how long a client has been silent if it is overdue or may delay another one, so that a
+  // successor does not start its lease and its eviction timer again. Does nothing without space.
   void StoreSilence(Transaction& transaction, Session& session) const;
   // Ends all but the write grants. Requires that the client has stopped using them.
   void ExpireSession(Session& session);

@@ -91,12 +91,14 @@ Task<Result<PreviousWriter>> JournalManifest::RecoverJournal(const pb::ShardMani
   const InstanceId previous_instance_id{body.writer_instance_id()};
   ShardSegmentAllocator tail_allocator = writer_.MakeAllocator(kTailCopyStreamId);
   rollback_offsets_ = body.image().rollback_offsets();
+  LastRequest last_request{.writer_id = previous_instance_id};
   RecoveryRequest request{.stream_id = kJournalStreamId,
                           .segments = ListJournalSegments(manifest, previous_instance_id),
                           .committed_sequence = body.committed_sequence(),
                           .blocklist_epoch = writer_.takeover_epoch,
                           .should_skip_lost_writes = HasNewRollback(),
-                          .tail_space_class = pb::SPACE_CLASS_JOURNAL};
+                          .tail_space_class = pb::SPACE_CLASS_JOURNAL,
+                          .last_request = &last_request};
   CO_ASSIGN_OR_RETURN(const std::vector<StreamWrite> writes,
                       co_await RecoverStream(writer_.storage, std::move(request), &tail_allocator));
   const pb::ShardImage& image = body.image();
@@ -114,8 +116,7 @@ Task<Result<PreviousWriter>> JournalManifest::RecoverJournal(const pb::ShardMani
   for (const StreamWrite& write : writes) {
     for (const pb::Extent& extent : write.extents) extents_.Insert(extent);
   }
-  co_return PreviousWriter{previous_instance_id, body.writer_address(),
-                           writer_.runtime().GetTime()};
+  co_return PreviousWriter{previous_instance_id, body.writer_address(), last_request.max_send_time};
 }
 
 void JournalManifest::AddTakeover(uint64_t sequence) {

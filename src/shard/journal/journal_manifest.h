@@ -30,7 +30,7 @@ struct ShardWriter {
 struct PreviousWriter {
   InstanceId instance_id{};  // 0 for a new shard.
   Address address;
-  TimePoint fence_time;  // It sent every acknowledged write before this time.
+  TimePoint lease_start_time;  // An upper bound, which also covers the writers before it.
 };
 
 struct SalvagedState {

@@ -61,15 +61,21 @@ Task<Status> ShardActivation::Run() {
 }
 
 Task<Status> ShardActivation::TakeOver() {
+  // Most of a standby's write buffer is flushed while the recovery waits for the network.
+  TaskScope early_flush;
+  early_flush.Spawn([this]() -> Task<> { std::ignore = co_await replica_.Flush(); });
   CO_ASSIGN_OR_RETURN(PreviousWriter previous_writer,
                       co_await manifest_.TakeOver([this](pb::ShardImage image) {
                         return SalvageJournal(writer_, rpc_, replica_, std::move(image));
                       }));
+  RecordStepEnd("recovery");
   TaskScope lease_wait;
   lease_wait.Spawn(WaitForLeaseEnd(std::move(previous_writer)));
   CO_RETURN_IF_ERROR(co_await CatchUpReplica());
   server_.runtime.ReachTracePoint("shard.journal_replayed");
+  RecordStepEnd("replay");
   co_await lease_wait.Join();
+  RecordStepEnd("lease");
   are_earlier_leases_over_ = true;
   co_return {};
 }
@@ -108,26 +114,40 @@ Task<> ShardActivation::MeasureCatchUpStall() {
 }
 
 Task<> ShardActivation::WaitForLeaseEnd(PreviousWriter previous_writer) {
-  if (previous_writer.instance_id == InstanceId{}) co_return;
   Runtime& runtime = server_.runtime;
+  previous_lease_end_time_ = previous_writer.lease_start_time;
+  if (previous_writer.instance_id == InstanceId{}) co_return;
+  previous_lease_end_time_ += kLeaseWaitDuration;
   const auto get_remaining_duration = [&] {
-    return std::max(previous_writer.fence_time + kLeaseWaitDuration - runtime.GetTime(), 0ns);
+    return std::max(previous_lease_end_time_ - runtime.GetTime(), 0ns);
   };
+  if (get_remaining_duration() == 0s) {
+    runtime.ReachTracePoint("shard.lease_already_ended");
+    co_return;
+  }
   pb::ConfirmWriterStoppedRequest request;
   request.set_shard_id(ToInteger(writer_.shard_id));
   request.set_writer_instance_id(ToInteger(previous_writer.instance_id));
   if (co_await rpc_.Call(kConfirmWriterStopped, previous_writer.address, request,
                          {.timeout = get_remaining_duration()})) {
     runtime.ReachTracePoint("shard.lease_released");
+    previous_lease_end_time_ = std::min(previous_lease_end_time_, runtime.GetTime());
     co_return;
   }
   co_await runtime.Sleep(get_remaining_duration());
+}
+
+void ShardActivation::RecordStepEnd(std::string_view step_name) {
+  const TimePoint now = server_.runtime.GetTime();
+  step_durations_ +=
+      fmt::format(" {}_ms={}", step_name, (now - std::exchange(step_start_time_, now)) / 1ms);
 }
 
 Task<Status> ShardActivation::Serve() {
   auto& [space, journal, store, checkpointer] = *state_;
   Runtime& runtime = server_.runtime;
   co_await journal.WaitForAcknowledgement(journal.RequestWrite());  // Acquires the lease.
+  RecordStepEnd("first_batch");
   ShardContext context{
       .shard_id = writer_.shard_id,
       .takeover_epoch = writer_.takeover_epoch,
@@ -145,7 +165,8 @@ Task<Status> ShardActivation::Serve() {
       .listing_budget_bytes = server_.GetShardMemoryBudget().listing_bytes,
       .split_options = server_.options.split,
       .journal_manifest = manifest_,
-      .wait_for_checkpoint = std::bind_front(&Checkpointer::WaitForCheckpoint, &checkpointer)};
+      .wait_for_checkpoint = std::bind_front(&Checkpointer::WaitForCheckpoint, &checkpointer),
+      .previous_lease_end_time = previous_lease_end_time_};
   const std::unique_ptr<ShardServices> services = server_.application.create_services(context);
   services_ = services.get();
   const absl::Cleanup clear_services = [this] { services_ = nullptr; };
@@ -155,8 +176,9 @@ Task<Status> ShardActivation::Serve() {
   target_ = &target;
   const absl::Cleanup clear_target = [this] { target_ = nullptr; };
   const Duration takeover_duration = runtime.GetTime() - start_time_;
-  LOG(kInfo, "serving shard={} at journal offset={} after a takeover of {:.3f} s", writer_.shard_id,
-      manifest_.end_offset(), ToSeconds(takeover_duration));
+  RecordStepEnd("services");
+  LOG(kInfo, "serving shard={} at journal offset={} after a takeover of {:.3f} s:{}",
+      writer_.shard_id, manifest_.end_offset(), ToSeconds(takeover_duration), step_durations_);
   kTakeoverLatency.Observe(takeover_duration);
   server_.readiness_changed.NotifyAll();
   runtime.ReachTracePoint("shard.serving");

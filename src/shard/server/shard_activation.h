@@ -38,8 +38,10 @@ class ShardActivation {
   Task<Status> TakeOver();
   Task<Status> CatchUpReplica();
   Task<> MeasureCatchUpStall();
+  // Sets previous_lease_end_time_.
   Task<> WaitForLeaseEnd(PreviousWriter previous_writer);
   Task<Status> Serve();
+  void RecordStepEnd(std::string_view step_name);
 
   ServerResources& server_;
   LocalReplica& replica_;
@@ -51,6 +53,9 @@ class ShardActivation {
   JournalManifest manifest_{writer_};
   StandbyTracker standby_{server_.runtime, manifest_};
   Duration catch_up_stall_{};  // Since the last read of the journal or the checkpoint.
+  TimePoint previous_lease_end_time_;
+  std::string step_durations_;  // Of the takeover, for the log.
+  TimePoint step_start_time_ = start_time_;
   bool are_earlier_leases_over_ = false;
   std::unique_ptr<RecoveredState> state_;
   ShardServices* services_ = nullptr;      // In the frame of Serve.

@@ -188,7 +188,7 @@ Task<Status> AppendHandler::CheckDuplicate(const pb::AppendRequest& request, siz
                       key.segment_id, offset);
 }
 
-Status AppendHandler::CheckFence(InstanceId writer, const pb::AppendRequest& request) const {
+Status AppendHandler::CheckFence(InstanceId writer, const pb::AppendRequest& request) {
   const ClusterMap& map = node_epoch_.map();
   if (map.IsBlocklisted(writer)) {
     runtime_.ReachTracePoint("storage.blocklisted_append_rejected");
@@ -202,6 +202,8 @@ Status AppendHandler::CheckFence(InstanceId writer, const pb::AppendRequest& req
     return MakeError(ErrorCode::kVersionMismatch, "node_id={} is not in group_id={} at epoch={}",
                      node_id, group_id, map.epoch());
   }
+  if (GetPool(group_id) == PoolId::kMetadata)
+    writer_activity_.RecordRequest(writer, runtime_.GetTime());
   return {};
 }
 

@@ -7,6 +7,7 @@
 #include "runtime/busy_poll_policy.h"
 #include "storage/node_epoch.h"
 #include "storage/repair/repair_throttle.h"
+#include "storage/service/writer_activity.h"
 #include "storage/store/local_store.h"
 
 namespace epochfs {
@@ -31,6 +32,7 @@ class AppendHandler {
                                                const pb::AppendRequest& request);
   Task<Result<pb::GetQueueProgressResponse>> GetQueueProgress(
       CallContext& context, const pb::GetQueueProgressRequest& request) const;
+  const WriterActivity& writer_activity() const { return writer_activity_; }
 
  private:
   // Several commits of the largest size, so that the disk does not idle.
@@ -42,7 +44,8 @@ class AppendHandler {
     bool is_duplicate = false;
   };
 
-  Status CheckFence(InstanceId writer, const pb::AppendRequest& request) const;
+  // Records a success in writer_activity_.
+  Status CheckFence(InstanceId writer, const pb::AppendRequest& request);
   Result<Record> ValidateRequest(CallContext& context, const pb::AppendRequest& request) const;
   // Sets `queue_permit` for a large record of a file. The caller keeps it until the commit ends.
   Task<Result<Admission>> Admit(const CallContext& context, const pb::AppendRequest& request,
@@ -63,6 +66,7 @@ class AppendHandler {
   // delay small ones.
   Semaphore queued_bulk_bytes_{kMaxQueuedBulkBytes};
   std::optional<TimePoint> last_bulk_sync_time_;
+  WriterActivity writer_activity_{runtime_.GetTime()};
   // Each is held from an append's arrival to its admission, and exists only while it is in use.
   absl::node_hash_map<SegmentId, Semaphore> admission_mutexes_;
 };

@@ -149,6 +149,10 @@ Task<Result<pb::QuerySegmentResponse>> StorageService::QuerySegment(
   }
   CO_ASSIGN_OR_RETURN(const SegmentPtr segment, co_await store_.LoadSegment(key));
   pb::QuerySegmentResponse response;
+  if (const InstanceId writer_id{request.writer_instance_id()}; writer_id != InstanceId{}) {
+    response.set_writer_idle_ns(
+        append_handler_.writer_activity().GetIdleDuration(writer_id, runtime_.GetTime()) / 1ns);
+  }
   if (request.should_include_detached() && request.start_offset() >= segment->length()) {
     const Semaphore::Permit permit = co_await read_buffer_.Acquire(kMaxRecordSize);
     const std::vector<Record> records =

@@ -128,8 +128,52 @@ TEST_P(WriterConfirmationTest, FailoverDoesNotRestartTheTimersOfADeadClient) {
   simulator_.RunFor(1s + 2s * GetParam());
   server.Crash();
   const double total_s = delay_s + MeasureSeconds(WriteFile(writer_, "/a/other", "replacement"));
-  // The silence is not stored while the next poll may still be on time.
-  EXPECT_LT(total_s, delay_s == 3 ? 17 : 15);
+  EXPECT_LT(total_s, 15);
+}
+
+// The reader has only a cache grant. Its session is passive or polls, depending on the parameter.
+TEST_P(WriterConfirmationTest, CallWaitsForADeadClientForAtMostFifteenSecondsThroughAFailover) {
+  simulator_.RunFor(2s + 400ms * GetParam());
+  SimulatedProcess& server = GetServer();
+  simulator_.network().Isolate(cluster_.GetClientProcess(reader_));
+  TaskScope fault;
+  fault.Spawn([&]() -> Task<> {
+    co_await simulator_.driver().Sleep(900ms + 700ms * GetParam());
+    server.CutPower();
+  });
+  const double stall_s = MeasureSeconds(WriteFile(writer_, "/a/missing", ""));
+  EXPECT_GT(stall_s, 7);
+  EXPECT_LT(stall_s, 15);
+}
+
+// The old server answers reads under its lease until it learns of the takeover.
+TEST_P(WriterConfirmationTest, SuccessorWaitsForTheLeaseOfAServerThatStillWrites) {
+  SimulatedProcess& old_server = GetServer();
+  const InodeId directory = fixture_.GetInodeId("/a");
+  Duration last_batch_time{};
+  std::optional<Duration> serving_time;
+  simulator_.AddTracePointObserver([&](SimulatedProcess& process, std::string_view name) {
+    if (name == "shard.batch_acknowledged" && &process == &old_server)
+      last_batch_time = simulator_.elapsed();
+    if (name == "shard.serving" && !serving_time) serving_time = simulator_.elapsed();
+  });
+  TaskScope load;
+  load.Spawn([&]() -> Task<> {
+    for (int index = 0;; ++index) {
+      EXPECT_OK(
+          co_await reader_.MakeNode(GetSuperuser(), directory, std::to_string(index), S_IFREG));
+      co_await simulator_.driver().Sleep(10ms + 40ms * GetParam());
+    }
+  });
+  // It still reaches the storage nodes and the clients.
+  for (const auto& peers : {cluster_.processes(), cluster_.metadata_servers()}) {
+    for (const SimulatedProcess* peer : peers) {
+      if (peer != &old_server) simulator_.network().Partition(old_server, *peer);
+    }
+  }
+  ASSERT_TRUE(simulator_.RunUntil([&] { return serving_time.has_value(); }, 30s));
+  EXPECT_GE(ToSeconds(serving_time.value_or(0s) - last_batch_time), 0.75);
+  EXPECT_EQ(simulator_.GetTracePointCount("shard.lease_already_ended"), 0);
 }
 
 TEST_F(WriterConfirmationTest, ClientThatHasReturnedKeepsItsWholeLeaseThroughAFailover) {
