@@ -103,6 +103,10 @@ bool CapabilityTable::TryGrant(Transaction& transaction, GrantHolder& holder, Gr
                                Epoch file_barrier_epoch,
                                absl::FunctionRef<pb::Grant*()> add_to_response) {
   if (IsCacheCapability(key.capability) && !IsGrantable(holder, key)) return false;
+  if (key.capability == pb::CAPABILITY_READ || key.capability == pb::CAPABILITY_OPEN) {
+    if (holder.is_mount && holder.confirms_writer && grant_log_ != nullptr)
+      grant_log_->declared_ranges().CoverGrant(transaction, holder.instance_id, key.inode_id);
+  }
   const uint64_t sequence = ++holder.last_sequence;
   const Epoch barrier_epoch = GetBarrierEpoch(file_barrier_epoch);
   pb::Grant& grant = *add_to_response();
@@ -157,11 +161,14 @@ void CapabilityTable::AddGrant(GrantHolder& holder, GrantKey key, pb::Capability
   if (IsCacheCapability(capability)) {
     holder.cache_grants.push_back(grant);
     if (is_new) ++holder.cache_grant_count;
-    if (is_new && holder.confirms_writer && grant_log_ != nullptr) grant_log_->AddGrant(grant);
   } else {
     holder.open_and_write_grants.push_back(grant);
   }
-  if (is_new) kHeldCount.Add(1);
+  if (!is_new) return;
+  kHeldCount.Add(1);
+  const bool is_logged =
+      IsCacheCapability(capability) || (capability == pb::CAPABILITY_OPEN && holder.is_mount);
+  if (is_logged && holder.confirms_writer && grant_log_ != nullptr) grant_log_->AddGrant(grant);
 }
 
 void CapabilityTable::RemoveGrant(InstanceId instance_id, const GrantKey& key,
@@ -295,7 +302,8 @@ std::vector<InstanceId> CapabilityTable::ListOtherMounts(InstanceId instance_id,
 }
 
 bool CapabilityTable::MayHaveUnknownMount(InstanceId instance_id, InodeId inode_id) {
-  if (!reconnect_window_.has_mounts() || !MayHaveUnknownOpener(inode_id)) return false;
+  if (!MayHaveUnknownOpener(inode_id) || !reconnect_window_.MayBeOpenOnMount(inode_id))
+    return false;
   // Such a stream survives a takeover, and never coexists with another mount's open file.
   const HeldGrant* const stream = FindGrant(instance_id, MakeStreamKey(inode_id));
   return stream == nullptr || stream->capability != pb::CAPABILITY_EXCLUSIVE_WRITE ||
@@ -349,6 +357,7 @@ void CapabilityTable::SetOpenFilesUnknown(GrantHolder& holder, bool are_unknown)
 }
 
 void CapabilityTable::RecordNewFile(const GrantHolder& creator, InodeId inode_id) {
+  if (grant_log_ != nullptr) grant_log_->declared_ranges().RecordNewFile(inode_id);
   if (creator.has_unknown_open_files) {
     first_tracked_inode_id_.reset();
   } else if (!first_tracked_inode_id_) {

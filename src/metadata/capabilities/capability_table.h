@@ -94,7 +94,7 @@ class CapabilityTable {
     return MayHaveUnknownMount(instance_id, inode_id) ||
            !ListOtherMounts(instance_id, inode_id).empty();
   }
-  // Returns whether a mount in the reconnect window may have an inode open that `instance_id`
+  // Returns whether a mount in the reconnect window may have a file open that `instance_id`
   // changes.
   bool MayHaveUnknownMount(InstanceId instance_id, InodeId inode_id);
   // Returns whether a client may have the file open.
@@ -113,7 +113,8 @@ class CapabilityTable {
   ContentionTracker& contention() { return contention_; }
   HolderChecks& holder_checks() { return holder_checks_; }
   ReconnectWindow& reconnect_window() { return reconnect_window_; }
-  // `log` gets the cache grants of each holder with confirms_writer. It may be nullptr.
+  // `log` gets the cache grants and, of mounts, the open files of each holder with confirms_writer.
+  // It may be nullptr.
   void SetGrantLog(GrantLog* log) { grant_log_ = log; }
 
   // Every existing file is in use while a holder has open files for which the table has no grants.

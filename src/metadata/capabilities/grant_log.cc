@@ -26,7 +26,7 @@ Task<Status> GrantLog::Start() {
 
 void GrantLog::AddGrant(HeldGrant& grant) {
   unwritten_grants_.push_back(grant);
-  grant.holder->last_log_position = ++last_position_;
+  if (IsCacheCapability(grant.capability)) grant.holder->last_log_position = ++last_position_;
   if (!unwritten_time_) unwritten_time_ = shard_.runtime.GetTime();
   if (!unrecorded_time_) unrecorded_time_ = unwritten_time_;
   ++change_count_;
@@ -66,6 +66,7 @@ void GrantLog::DeleteInheritedGrants() {
     rows_[row_id];
     outdated_row_ids_.insert(row_id);
   }
+  declared_ranges_.ReleaseInheritedRanges();
   ScheduleWrite();
 }
 
@@ -74,7 +75,7 @@ void GrantLog::ScheduleWrite() {
 }
 
 Task<> GrantLog::WriteChanges() {
-  while (unwritten_time_ || !outdated_row_ids_.empty()) {
+  while (unwritten_time_ || !outdated_row_ids_.empty() || declared_ranges_.has_changes()) {
     co_await shard_.runtime.Sleep(kWriteInterval);
     uint64_t position = 0;
     const Status status = co_await shard_.store.Execute([&](Transaction& transaction) {
@@ -90,6 +91,7 @@ Task<> GrantLog::WriteChanges() {
 
 Status GrantLog::WriteRows(Transaction& transaction) {
   RETURN_IF_ERROR(transaction.ReserveOptionalSpace());
+  declared_ranges_.WriteChanges(transaction);
   std::vector<HeldGrant*> grants;
   std::vector<uint64_t> deleted_row_ids;
   for (const uint64_t row_id : outdated_row_ids_) {

@@ -4,6 +4,7 @@
 
 #include <map>
 
+#include "metadata/capabilities/declared_ranges.h"
 #include "metadata/capabilities/grant_holder.h"
 #include "shard/shard_context.h"
 
@@ -14,6 +15,8 @@ namespace epochfs {
 // recorded, its holder uses it only while it knows that this writer has no successor. See
 // journal/dead-client-after-a-failover.md.
 //
+// It also has the open files of mounts, which DeclaredRanges bounds until they are recorded.
+//
 // The stored grants include each one that has been recorded and not removed. Removed ones follow
 // with a delay, so the log can only make a successor wait for too long.
 class GrantLog {
@@ -22,6 +25,8 @@ class GrantLog {
 
   // Finds the rows of earlier writers. Call it before AddGrant.
   Task<Status> Start();
+
+  DeclaredRanges& declared_ranges() { return declared_ranges_; }
 
   void AddGrant(HeldGrant& grant);
   void RemoveGrant(HeldGrant& grant);
@@ -53,6 +58,7 @@ class GrantLog {
   // Of the first AddGrant after the last write, and after the last acknowledged one.
   std::optional<TimePoint> unwritten_time_;
   std::optional<TimePoint> unrecorded_time_;
+  DeclaredRanges declared_ranges_{shard_, [this] { ScheduleWrite(); }};
   TaskScope writer_;
 };
 

@@ -9,6 +9,13 @@
 
 namespace epochfs {
 
+struct InodeRange {
+  bool Contains(InodeId inode_id) const { return first_id <= inode_id && inode_id <= last_id; }
+
+  InodeId first_id{};
+  InodeId last_id{};
+};
+
 // The clients that may still use grants of the shard's earlier writers. Each stays from the
 // takeover until it reconnects or its lease ends. At first, it may hold any grant.
 class ReconnectWindow {
@@ -19,15 +26,21 @@ class ReconnectWindow {
 
   // Ignores a grant of an instance that is not in the window.
   void AddRecordedGrant(InstanceId instance_id, uint64_t key_hash);
-  // From now on, the instance holds only the cache grants that were passed to AddRecordedGrant.
+  // See DeclaredRanges.
+  void AddDeclaredRange(InstanceId instance_id, InodeRange range);
+  void set_first_recent_id(InodeId inode_id) { first_recent_id_ = inode_id; }
+  // From now on, the instance holds only the cache grants that were passed to AddRecordedGrant. It
+  // has only those files open, and those in the declared ranges.
   void EndUnrecordedGrants(InstanceId instance_id);
 
   bool is_open() const { return !holders_.empty(); }
   bool has_mounts() const { return mount_count_ > 0; }
   bool MayBeHeld(const GrantKey& key) const;
+  bool MayBeOpenOnMount(InodeId file_id) const;
 
   Task<> WaitUntilClosed();
   Task<> WaitForMounts();
+  Task<> WaitForMountsWithFile(InodeId file_id);
   Task<> WaitForRelease(GrantKey key);
 
  private:
@@ -40,6 +53,8 @@ class ReconnectWindow {
   size_t mount_count_ = 0;
   size_t unrecorded_holder_count_ = 0;  // With may_hold_any_grant.
   absl::flat_hash_map<uint64_t, absl::InlinedVector<InstanceId, 1>> holders_by_key_hash_;
+  absl::flat_hash_map<InstanceId, InodeRange> declared_ranges_;
+  InodeId first_recent_id_{};
   Condition changed_;
 };
 

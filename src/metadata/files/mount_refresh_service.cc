@@ -31,11 +31,17 @@ Task<Result<pb::EmptyResponse>> MountRefreshService::RefreshMounts(
   check.set_inode(request.inode());
   check.set_should_drop_pages(request.should_drop_pages());
   const auto body = [&](Transaction& transaction, RequestContext&, pb::EmptyResponse&) -> Status {
-    if (capabilities_.MayHaveUnknownMount(call.instance_id, inode_id))
-      return transaction.RetryAfter(capabilities_.reconnect_window().WaitForMounts());
-    if (!request.should_send_attributes()) return {};
-    ASSIGN_OR_RETURN(const pb::StoredInode inode, inodes_.Load(transaction, inode_id));
-    *check.mutable_attributes() = inode.attributes();
+    if (request.should_send_attributes()) {
+      ASSIGN_OR_RETURN(const pb::StoredInode inode, inodes_.Load(transaction, inode_id));
+      *check.mutable_attributes() = inode.attributes();
+    }
+    ReconnectWindow& window = capabilities_.reconnect_window();
+    if (IsForAllMounts(check)) {
+      if (window.has_mounts() && capabilities_.MayHaveUnknownOpener(inode_id))
+        return transaction.RetryAfter(window.WaitForMounts());
+    } else if (capabilities_.MayHaveUnknownMount(call.instance_id, inode_id)) {
+      return transaction.RetryAfter(window.WaitForMountsWithFile(inode_id));
+    }
     return {};
   };
   CO_ASSIGN_OR_RETURN(

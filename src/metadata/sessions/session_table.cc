@@ -104,6 +104,7 @@ Task<Status> SessionTable::LoadSessions() {
         capabilities_.SetOpenFilesUnknown(session.grants, true);
         return Status{};
       }));
+  CO_RETURN_IF_ERROR(co_await grant_log_.declared_ranges().Load(capabilities_.reconnect_window()));
   reconnect_task_.Spawn(NarrowReconnectWindow());
   co_return co_await ScanPartition(shard_.store, RequestResults::kPartition,
                                    [this](std::string_view key, std::string_view value) {
@@ -175,8 +176,14 @@ Result<uint64_t> SessionTable::OpenSession(Transaction& transaction, InstanceId 
     if (session == nullptr || !session->is_established) value += kUnestablishedFlag;
     transaction.Put(kSessionPartition, EncodeKey(instance_id), std::move(value));
   }
+  std::vector<InodeId> open_inodes = ListOpenInodes(transaction, session.get(), request);
+  if (confirms_writer && request.is_mount()) {
+    grant_log_.declared_ranges().RecordMountSession();
+    for (const InodeId inode_id : open_inodes)
+      grant_log_.declared_ranges().CoverGrant(transaction, instance_id, inode_id);
+  }
   transaction.OnCommit([this, instance_id, session_id, confirms_writer, &request,
-                        open_inodes = ListOpenInodes(transaction, session.get(), request)] {
+                        open_inodes = std::move(open_inodes)] {
     Session& connected = FindOrAddSession(instance_id);
     connected.grants.is_mount = request.is_mount();
     connected.grants.confirms_writer = confirms_writer;

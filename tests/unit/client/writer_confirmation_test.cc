@@ -67,6 +67,59 @@ TEST_F(WriterConfirmationTest, WriteWaitsForTheLeaseOfAMountThatMayHaveTheFileOp
   EXPECT_GT(MeasureSeconds(WriteFile(writer_, "/a/file", "new")), 10);
 }
 
+// The fault follows the open at once, after the grant's recording, or after its range has aged.
+TEST_P(WriterConfirmationTest, WriteWaitsOnlyForAFileThatACutOffMountHasOpened) {
+  const bool is_recent = GetParam() % 2 == 0;
+  const InodeId directory = fixture_.GetInodeId("/a");
+  ASSERT_OK(simulator_.Run(WriteFile(writer_, "/a/unused", "old")));
+  simulator_.RunFor(3s);
+  ASSERT_OK(simulator_.Run(WriteFile(writer_, "/a/opened", "old")));
+  simulator_.RunFor(is_recent ? 200ms : 3s);
+  SimulatedProcess& server = GetServer();
+  // Beside a writer, the reader gets no cache grant, whose revocation would delay the write too.
+  const auto file = simulator_.Run(OpenFileHandle(writer_, "/a/opened", O_WRONLY));
+  ASSERT_OK(file);
+  ASSERT_OK(simulator_.Run(writer_.Write(*file, 0, Bytes::Copy("new"))));
+  ASSERT_OK(simulator_.Run(writer_.MakeNode(GetSuperuser(), directory, "contention", S_IFREG)));
+  ASSERT_OK(simulator_.Run(OpenFileHandle(reader_, "/a/opened", O_RDONLY)));
+  if (GetParam() >= 2) simulator_.RunFor(GetParam() < 4 ? 300ms : 3s);
+  server.Crash();
+  simulator_.network().Isolate(cluster_.GetClientProcess(reader_));
+
+  const double unused_s = MeasureSeconds(WriteFile(writer_, "/a/unused", "new"));
+  EXPECT_LT(unused_s, 3);
+  EXPECT_GT(unused_s + MeasureSeconds(writer_.Write(*file, 3, Bytes::Copy("new"))), 10);
+}
+
+TEST_F(WriterConfirmationTest, UnrecordedOpenFileDelaysItsWriteThroughTwoFailovers) {
+  ASSERT_OK(simulator_.Run(WriteFile(writer_, "/a/opened", "old")));
+  simulator_.RunFor(3s);
+  SimulatedProcess& first_server = GetServer();
+  ASSERT_OK(simulator_.Run(OpenFileHandle(reader_, "/a/opened", O_RDONLY)));
+  first_server.Crash();
+  simulator_.network().Isolate(cluster_.GetClientProcess(reader_));
+  const Duration start_time = simulator_.elapsed();
+  ASSERT_OK(simulator_.Run(WriteFile(writer_, "/a/first", "")));
+  first_server.Restart();
+  simulator_.RunFor(3s);
+  GetServer().Crash();
+  ASSERT_OK(simulator_.Run(WriteFile(writer_, "/a/opened", "new")));
+  EXPECT_GT(simulator_.elapsed() - start_time, 10s);
+}
+
+TEST_F(WriterConfirmationTest, ScanOfOlderFilesWaitsForFewCommits) {
+  constexpr int kFileCount = 300;
+  for (int index = 0; index < kFileCount; ++index)
+    ASSERT_OK(simulator_.Run(WriteFile(writer_, fmt::format("/a/{}", index), "")));
+  simulator_.RunFor(3s);
+  const uint64_t initial_count = simulator_.GetTracePointCount("capability.range_widened");
+  for (int index = 0; index < kFileCount; ++index)
+    ASSERT_OK(simulator_.Run(ReadFile(reader_, fmt::format("/a/{}", index))));
+  const uint64_t count = simulator_.GetTracePointCount("capability.range_widened") - initial_count;
+  EXPECT_GE(count, 1);
+  EXPECT_LE(count, 6);
+}
+
 TEST_F(WriterConfirmationTest, ResponsesOfOneShardConfirmTheWritersOfAll) {
   const InodeId busy_directory = fixture_.GetInodeId("/b");
   ASSERT_NE(GetShard(busy_directory), GetShard(fixture_.GetInodeId("/a")));

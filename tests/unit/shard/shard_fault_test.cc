@@ -146,7 +146,7 @@ TEST(ShardFaultTest, ServerThatCannotReachStorageIsReplaced) {
   for (SimulatedProcess* node : test.cluster.nodes()) {
     test.simulator.network().Partition(test.cluster.GetActiveServer(kShard), *node);
   }
-  ASSERT_TRUE(test.RunUntilTracePoint("shard.lease_released"));
+  ASSERT_TRUE(test.RunUntilTracePoint("shard.lease_already_ended"));
   ASSERT_TRUE(test.RunUntilVerified());
 }
 
