@@ -42,22 +42,6 @@ pb::MapSummary SummarizeMap(const ClusterMap& map) {
   return summary;
 }
 
-bool HasConflictingStart(const pb::MapSummary& summary, const ClusterMap& map) {
-  for (const pb::NodeInfo& stored_node : summary.nodes()) {
-    const pb::NodeInfo* node = map.FindNode(NodeId{stored_node.node_id()});
-    if (node == nullptr) continue;
-    for (const pb::NodeStart& start : stored_node.starts()) {
-      const auto other =
-          std::ranges::find(node->starts(), start.boot_count(), &pb::NodeStart::boot_count);
-      if (other != node->starts().end() && other->start_id() != 0 && start.start_id() != 0 &&
-          std::ranges::count(node->starts(), start.start_id(), &pb::NodeStart::start_id) == 0) {
-        return true;
-      }
-    }
-  }
-  return false;
-}
-
 Task<> MapSummaryFile::Load() {
   const Result<std::string> content = co_await follower_.runtime().disk().ReadFile(path_);
   if (HasErrorCode(content, ErrorCode::kNotFound)) co_return;

@@ -11,10 +11,6 @@ namespace epochfs {
 
 pb::MapSummary SummarizeMap(const ClusterMap& map);
 
-// Returns whether `summary` and `map` have different starts of a node with one boot count. Then one
-// of them is of a clone of the cluster: a map that has only lost commits has no such start.
-bool HasConflictingStart(const pb::MapSummary& summary, const ClusterMap& map);
-
 // The file "map-summary" in a data directory.
 class MapSummaryFile {
  public:

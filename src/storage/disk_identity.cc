@@ -17,13 +17,6 @@ uint32_t ComputeChecksum(pb::DiskIdentity identity) {
   return ComputeCrc32c(identity.SerializeAsString());
 }
 
-bool MayContainStart(const NodeStarts& starts, const pb::NodeStart& start) {
-  const auto next =
-      std::ranges::upper_bound(starts, start.boot_count(), {}, &pb::NodeStart::boot_count);
-  return starts.empty() || (next != starts.begin() && std::prev(next)->start_id() == 0) ||
-         std::ranges::count(starts, start.start_id(), &pb::NodeStart::start_id) > 0;
-}
-
 }  // namespace
 
 Task<Status> DiskIdentity::Load(const std::string& node_name) {
@@ -51,31 +44,10 @@ Task<Status> DiskIdentity::Load(const std::string& node_name) {
   co_return {};
 }
 
-Task<Result<bool>> DiskIdentity::CheckDisk(uint64_t disk_id, const pb::NodeInfo* node) {
-  const bool is_intact = node == nullptr || (node->disk_id() == disk_id && IsCurrent(*node));
+Task<Status> DiskIdentity::RecordBoot(uint64_t disk_id, bool is_intact, const pb::NodeInfo* node) {
   content_.set_disk_id(is_intact ? disk_id : 0);
   content_.set_boot_count(std::max(boot_count(), node == nullptr ? 0 : node->boot_count()) + 1);
-  CO_RETURN_IF_ERROR(co_await WriteFile());
-  co_return is_intact;
-}
-
-bool DiskIdentity::HasUnlistedStart(const pb::NodeInfo& node) const {
-  if (!content_.has_start()) return false;
-  if (std::ranges::count(node.starts(), start().start_id(), &pb::NodeStart::start_id) > 0)
-    return false;
-  // A start that a restore has lost follows the last one before it that the map has kept.
-  const pb::NodeStart* previous_start = nullptr;
-  for (const pb::NodeStart& map_start : node.starts()) {
-    if (map_start.start_id() != 0 && map_start.boot_count() < start().boot_count())
-      previous_start = &map_start;
-  }
-  return !MayContainStart(node.starts(), start()) ||
-         (previous_start != nullptr && IsForeignStart(*previous_start));
-}
-
-bool DiskIdentity::IsForeignStart(const pb::NodeStart& map_start) const {
-  return map_start.start_id() != 0 && !MayContainStart(content_.starts(), map_start) &&
-         map_start.boot_count() >= content_.starts(0).boot_count();
+  return WriteFile();
 }
 
 Task<Status> DiskIdentity::RecordStart(uint64_t disk_id, uint64_t start_id,

@@ -65,34 +65,14 @@ class NodeInstance {
   }
 
  private:
-  // Whether the map lists this disk. Disk ids are random, so they identify the cluster too.
-  bool IsDiskInMap() const {
-    const pb::NodeInfo* node = follower_.map().FindNodeByName(server_options_.name);
-    return node != nullptr &&
-           (node->disk_id() == disk_identity_.disk_id() || node->disk_id() == store_.disk_id());
-  }
-
-  // Whether the disk has the history of the map. A cluster from a release before 0.2.0 adopts its
-  // disks by their ids.
-  bool HasHistoryOfMap() const {
-    const std::optional<uint64_t> history_id = cluster_id_file_.history_id();
-    return history_id ? *history_id == follower_.map().history_id() : IsDiskInMap();
-  }
-
-  // For a disk with another history: whether the map is the wrong one, because etcd has lost state.
-  bool IsMapReplaced() const {
-    const ClusterMap& map = follower_.map();
-    if (disk_identity_.epoch() == Epoch{}) return false;
-    return !map.HasGroups() ||
-           (cluster_id_file_.history_id() && map.FindNodeByName(server_options_.name) == nullptr &&
-            map.epoch() < disk_identity_.epoch());
-  }
-
-  // Whether the disk has records that are known to be of another history. Only a disk and a map
-  // that both come from a release before 0.2.0 leave that open.
-  bool HasRecordsOfOtherHistory() const {
-    return store_.usage().record_count() > 0 &&
-           (cluster_id_file_.history_id() || follower_.map().history_id() != 0);
+  DiskAssessment AssessDisk(bool has_adoption_marker = false) const {
+    return AssessStorageDisk({.node_name = server_options_.name,
+                              .history_id = cluster_id_file_.history_id(),
+                              .identity = disk_identity_.content(),
+                              .store_disk_id = store_.disk_id(),
+                              .has_records = store_.usage().record_count() > 0,
+                              .has_adoption_marker = has_adoption_marker},
+                             follower_.map());
   }
 
   // Serves the mirror until the map has the disk's history or the disk can take the map's. A
@@ -100,8 +80,9 @@ class NodeInstance {
   Task<> WaitForMatchingMap() {
     pb::HeartbeatRequest request;
     request.set_other_history_node_name(server_options_.name);
-    for (bool is_first = true;
-         !HasHistoryOfMap() && (IsMapReplaced() || HasRecordsOfOtherHistory()); is_first = false) {
+    for (bool is_first = true;; is_first = false) {
+      const DiskOrigin origin = AssessDisk().origin;
+      if (origin != DiskOrigin::kMapIsReplaced && origin != DiskOrigin::kOtherHistory) co_return;
       if (is_first) {
         LOG(kError,
             "waiting for a restore: data_directory={} has history_id={:016x}, but the map has "
@@ -111,7 +92,8 @@ class NodeInstance {
             follower_.map().history_id());
       }
       request.set_epoch(ToInteger(follower_.epoch()));
-      if (IsMapReplaced()) std::ignore = co_await map_client_.Call(kHeartbeat, request, 1s);
+      if (origin == DiskOrigin::kMapIsReplaced)
+        std::ignore = co_await map_client_.Call(kHeartbeat, request, 1s);
       co_await follower_.WaitForChange(1s);
     }
   }
@@ -120,53 +102,37 @@ class NodeInstance {
     return server_options_.data_directory + "/adopt-disk";
   }
 
-  // A clone of the cluster has the same history id, and other content in segments with the same
-  // ids.
-  Task<Status> CheckDiskIsNotFromClone() {
-    const pb::NodeInfo* node = follower_.map().FindNodeByName(server_options_.name);
-    if (node == nullptr || !HasHistoryOfMap() || !disk_identity_.HasUnlistedStart(*node))
-      co_return {};
-    const bool may_map_be_outdated = follower_.epoch() < disk_identity_.epoch() &&
-                                     node->boot_count() < disk_identity_.start().boot_count() &&
-                                     !disk_identity_.IsForeignStart(*node->starts().rbegin());
-    if (co_await runtime_.disk().ReadFile(GetAdoptionMarkerPath())) {
-      disk_identity_.ClearStart();
-    } else if (!may_map_be_outdated) {
-      co_return MakeError(
-          ErrorCode::kInvalidArgument,
-          "data_directory={} is very old or was used by another cluster, a clone of this one: the "
-          "map lacks its start_id={:016x}; use another disk, or create the file {} "
-          "if its records are this cluster's",
-          server_options_.data_directory, disk_identity_.start().start_id(),
-          GetAdoptionMarkerPath());
-    }
-    co_return {};
+  Task<bool> HasAdoptionMarker() {
+    co_return (co_await runtime_.disk().ReadFile(GetAdoptionMarkerPath())).has_value();
   }
 
-  // A restore cannot count a stopped node that no running server knows. If such a node joined, it
-  // would delete the only copies of the later state as orphans.
-  Task<Status> CheckRestoreHasNotOmittedNode() {
-    const pb::NodeInfo* node = follower_.map().FindNodeByName(server_options_.name);
-    if ((node != nullptr && !node->is_lost()) || !HasHistoryOfMap() ||
-        store_.usage().record_count() == 0) {
-      co_return {};
+  // Refuses a disk of the map's history whose records the map does not describe, unless the
+  // operator has accepted them.
+  Task<Status> CheckDiskMatchesMap() {
+    const bool has_marker = co_await HasAdoptionMarker();
+    if (AssessDisk(has_marker).origin == DiskOrigin::kClone) {
+      if (!has_marker) {
+        co_return MakeError(
+            ErrorCode::kInvalidArgument,
+            "data_directory={} is very old or was used by another cluster, a clone of this one: "
+            "the "
+            "map lacks its start_id={:016x}; use another disk, or create the file {} "
+            "if its records are this cluster's",
+            server_options_.data_directory, disk_identity_.start().start_id(),
+            GetAdoptionMarkerPath());
+      }
+      disk_identity_.ClearStart();
     }
-    const uint64_t epoch = ToInteger(disk_identity_.epoch());
-    const auto restores = follower_.map().restores();
-    const auto restore = std::ranges::find_if(restores, [&](const pb::RestoreInfo& entry) {
-      return !entry.is_forced() && entry.source_epoch() < epoch && epoch < entry.epoch() &&
-             std::ranges::count(entry.node_names(), server_options_.name) == 0;
-    });
-    if (restore == restores.end()) co_return {};
-    const uint64_t source_epoch = restore->source_epoch();
-    if (co_await runtime_.disk().ReadFile(GetAdoptionMarkerPath()))
-      co_return co_await disk_identity_.RecordEpoch(Epoch{source_epoch});
+    const DiskAssessment assessment = AssessDisk(has_marker);
+    if (assessment.origin != DiskOrigin::kOmittedByRestore) co_return {};
+    if (has_marker) co_return co_await disk_identity_.RecordEpoch(assessment.restore_source_epoch);
     co_return MakeError(
         ErrorCode::kInvalidArgument,
         "`map restore` took an outdated copy: it had epoch={} and omitted this node, whose "
         "data_directory={} has records up to epoch={}; restore the map again (see \"Loss of etcd\" "
         "in recovery.md), or create the file {} to accept the loss of these records",
-        source_epoch, server_options_.data_directory, epoch, GetAdoptionMarkerPath());
+        assessment.restore_source_epoch, server_options_.data_directory, disk_identity_.epoch(),
+        GetAdoptionMarkerPath());
   }
 
   // Without the reserves for checkpoints and journals, no session opens and no deletion commits.
@@ -187,17 +153,12 @@ class NodeInstance {
         node->quota_bytes());
   }
 
-  Task<Status> CheckDiskMatchesMap() {
-    CO_RETURN_IF_ERROR(co_await CheckDiskIsNotFromClone());
-    co_return co_await CheckRestoreHasNotOmittedNode();
-  }
-
   // Assigns the disk to the map's history. Fails if it has records that may be of another.
   Task<Status> AdoptDisk() {
     co_await WaitForMatchingMap();
     const std::string marker_path = GetAdoptionMarkerPath();
-    if (!HasHistoryOfMap()) {
-      if (store_.usage().record_count() > 0 && !co_await runtime_.disk().ReadFile(marker_path)) {
+    if (const DiskAssessment assessment = AssessDisk(); !assessment.HasHistoryOfMap()) {
+      if (assessment.origin == DiskOrigin::kUnlisted && !co_await HasAdoptionMarker()) {
         co_return MakeError(
             ErrorCode::kInvalidArgument,
             "data_directory={} has records that may belong to another cluster, because the map "
@@ -249,10 +210,11 @@ class NodeInstance {
     const pb::NodeInfo* node = follower_.map().FindNodeByName(server_options_.name);
     const NodeStarts earlier_starts = node == nullptr ? NodeStarts() : node->starts();
     if (node == nullptr) disk_identity_.ClearStart();  // The map will not list a removed node's.
+    const DiskAge age = AssessDisk().age;
     const bool is_reindexed = is_index_rebuild && !store_.may_have_lost_records() &&
-                              node != nullptr && disk_identity_.IsCurrent(*node);
-    CO_ASSIGN_OR_RETURN(const bool is_disk_intact,
-                        co_await disk_identity_.CheckDisk(store_.disk_id(), node));
+                              node != nullptr && age != DiskAge::kOutdated;
+    const bool is_disk_intact = age == DiskAge::kCurrent;
+    CO_RETURN_IF_ERROR(co_await disk_identity_.RecordBoot(store_.disk_id(), is_disk_intact, node));
     if (!is_disk_intact) {
       runtime_.ReachTracePoint("storage.disk_check_failed");
       LOG(kWarning, "{} is empty, outdated or damaged; its groups are copied from other nodes",
@@ -270,7 +232,7 @@ class NodeInstance {
                                                            earlier_starts, registration->epoch));
     co_await follower_.WaitForEpoch(registration->epoch);
     // A restore may have replaced the map since the first call.
-    if (!HasHistoryOfMap()) {
+    if (!AssessDisk().HasHistoryOfMap()) {
       server_.set_name(server_options_.name + " of another history");
       CO_RETURN_IF_ERROR(co_await AdoptDisk());
       server_.set_name(server_options_.name);
@@ -336,7 +298,7 @@ class NodeInstance {
   // Without space on the disk, a later call stores it.
   Task<Status> PersistFeatureLevel() {
     const ClusterMap& map = follower_.map();
-    if (!HasHistoryOfMap()) co_return {};
+    if (!AssessDisk().HasHistoryOfMap()) co_return {};
     Status status;
     if (map.feature_level() > disk_identity_.feature_level())
       status = co_await disk_identity_.RecordFeatureLevel(map.feature_level());
@@ -431,7 +393,7 @@ class NodeInstance {
   BackupMirror backup_mirror_{
       runtime_, server_options_.data_directory, cluster_id_file_, [this] { return DescribeDisk(); },
       [this](const pb::NodeStart& start) {
-        return start.start_id() != start_id_ && disk_identity_.IsForeignStart(start);
+        return start.start_id() != start_id_ && IsForeignStart(disk_identity_.content(), start);
       }};
   NodeEpoch node_epoch_{follower_};
   HeartbeatSender heartbeats_{map_client_, [this] { return BuildHeartbeat(); }};

@@ -6,6 +6,7 @@
 
 #include "base/checksum.h"
 #include "map/cluster_id_file.h"
+#include "map/disk_assessment.h"
 #include "map/heartbeat_sender.h"
 #include "map/map_summary.h"
 #include "map/reachability/complaint_collector.h"
@@ -61,16 +62,14 @@ class ShardServer {
     CO_RETURN_IF_ERROR(server_.rpc_server.Listen(server_.server_options.listen_address));
     CO_RETURN_IF_ERROR(co_await LoadEpoch());
     co_await server_.map_follower.WaitForEpoch(Epoch{1});
-    // The epoch of another history is evidence of lost state only against a map without data.
-    if (cluster_id_file_.history_id() != map_.history_id() && map_.HasGroups())
-      persisted_epoch_ = 0;
-    if (summary_file_.summary().history_id() == map_.history_id() &&
-        HasConflictingStart(summary_file_.summary(), map_)) {
+    const DiskOrigin origin =
+        AssessMetadataDisk(cluster_id_file_.history_id(), summary_file_.summary(), map_);
+    if (origin == DiskOrigin::kClone) {
       LOG(kWarning, "ignoring epoch={} of data_directory={}, which a clone of the cluster has used",
           persisted_epoch_, server_.server_options.data_directory);
-      persisted_epoch_ = 0;
       summary_file_.Discard();
     }
+    if (origin != DiskOrigin::kOwn) persisted_epoch_ = 0;
     server_.rpc_server.set_name(server_.server_options.name);
     TaskScope disk_probes;
     disk_probes.Spawn(RunDiskProbes(server_.runtime, server_.server_options.data_directory));
