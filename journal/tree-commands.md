@@ -1,0 +1,39 @@
+# Copying and removing trees
+
+## Problem
+
+`rm -r` of 20,000 files took 15 s and rsync 93 s, because each makes one call at a time and every change waits for a durable commit.
+A lab's migration and its clean-up of scratch space are both such jobs.
+
+## Options
+
+| Option | For | Against |
+| --- | --- | --- |
+| **System calls on many threads** (chosen) | The kernel checks every call, so the caller gains no permission. No key is needed, and either side can be any file system | Linux locks a directory for each change, so one flat directory gains little. One mount's event loop limits the rate |
+| A library client in the command | No kernel lock | Needs the client key, which ordinary users lack. A second implementation of each step, for the side that is not EpochFS |
+| An `ioctl` that makes the mount remove many names | No kernel lock, and no key | It would bypass read-only bind mounts, Landlock and AppArmor, which FUSE does not report to the mount |
+| A recursive removal on the shards | One request | A new cross-shard protocol that must still check and record each entry |
+
+Only the first was built.
+
+## Decisions
+
+- **No state file.** The mtime is set last, so a copy with the source's size and mtime is complete. Each call is durable, so that holds after a crash too.
+  The same rule makes the second pass of a migration incremental.
+- **`DESTINATION` is the copy itself.** With the rule of `cp`, a repeated command would copy into the first run's result. The price is that a user
+  who names the parent would merge into it, so a destination that shares no name with the source is refused.
+- **A stack of jobs, not a queue.** A breadth-first walk keeps a whole level of directories open.
+- **A limit of threads per directory,** 2 for a removal and 16 for a copy. Others would only wait for the directory's lock.
+- **Files get their final mode at creation** if their directory is still private, which saves one of five commits.
+
+## Measurements
+
+5,000 files of 256 B to 32 KiB, on a cluster on tmpfs, on a 32-vCPU Xeon with a load average of 78. Seconds, one run each:
+
+| | `cp -a` | `copy-tree` with 32; 64; 256 threads | `rm -r` | `remove-tree` |
+| --- | --- | --- | --- | --- |
+| 100 directories | 28.5 | 4.8; 3.9; 3.7 | 5.1 | 1.4; 1.1; 0.9 |
+| One directory | | 11.6 | | 4.4 |
+
+The final mode at creation took the copy with 64 threads from 3.9 s to 3.0 and 3.4. A removal costs the mount 127 us of processor time, 93 of them on
+its event loop, which limits one mount to about 10,000 a second. [docs/performance.md](../docs/performance.md#everyday-jobs) has the figures of an idle machine.
