@@ -1,7 +1,5 @@
 #include "stream/node_delays.h"
 
-#include <absl/container/flat_hash_map.h>
-
 #include <algorithm>
 #include <cmath>
 
@@ -63,6 +61,17 @@ std::span<const NodeId> NodeDelayTable::GetSlowNodes(const ClusterMap& map, Time
   return slow_nodes_;
 }
 
+Duration NodeDelayTable::GetTotalDelay(const ClusterMap& map, std::span<const NodeId> node_ids,
+                                       TimePoint now) {
+  RefreshIfDue(map, now);
+  double total_us = 0;
+  for (const NodeId node_id : node_ids) {
+    if (const auto entry = estimates_us_.find(node_id); entry != estimates_us_.end())
+      total_us += entry->second;
+  }
+  return std::chrono::duration_cast<Duration>(total_us * 1us);
+}
+
 void NodeDelayTable::RefreshIfDue(const ClusterMap& map, TimePoint now) {
   if (now < refresh_time_ + kRefreshInterval) return;
   const double decay = std::exp2(-ToSeconds(now - refresh_time_) / ToSeconds(kHalfLife));
@@ -71,11 +80,12 @@ void NodeDelayTable::RefreshIfDue(const ClusterMap& map, TimePoint now) {
   absl::erase_if(means_, [&](const auto& entry) {
     return entry.second.weight < kMinWeight || map.FindNode(entry.first) == nullptr;
   });
-  slow_nodes_ = FindSlowNodes(map);
+  EstimateDelays(map);
 }
 
-std::vector<NodeId> NodeDelayTable::FindSlowNodes(const ClusterMap& map) const {
-  if (means_.empty()) return {};
+void NodeDelayTable::EstimateDelays(const ClusterMap& map) {
+  slow_nodes_.clear();
+  if (means_.empty()) return estimates_us_.clear();
   std::vector<double> delays_us;
   absl::flat_hash_map<std::string_view, WeightedMean> domain_means;
   for (const auto& [node_id, mean] : means_) {
@@ -91,17 +101,15 @@ std::vector<NodeId> NodeDelayTable::FindSlowNodes(const ClusterMap& map) const {
     estimate.Merge(domain_means[node.failure_domain()]);
     estimate.weight = kPriorWeight;
     if (const auto mean = means_.find(node_id); mean != means_.end()) estimate.Merge(mean->second);
+    estimates_us_[node_id] = estimate.delay_us;
     if (estimate.delay_us > *median * kSlowDelayFactor + kSlowDelayMarginUs) {
       candidates.emplace_back(estimate.delay_us, node_id);
     }
   }
   std::ranges::sort(candidates, std::greater{});
-  std::vector<NodeId> node_ids(std::min(candidates.size(), map.nodes().size() / 3));
-  for (size_t index = 0; index < node_ids.size(); ++index) {
-    node_ids[index] = candidates[index].second;
-  }
-  std::ranges::sort(node_ids);
-  return node_ids;
+  candidates.resize(std::min(candidates.size(), map.nodes().size() / 3));
+  for (const auto& [delay_us, node_id] : candidates) slow_nodes_.push_back(node_id);
+  std::ranges::sort(slow_nodes_);
 }
 
 }  // namespace epochfs

@@ -5,6 +5,7 @@
 #pragma once
 
 #include <absl/container/btree_map.h>
+#include <absl/container/flat_hash_map.h>
 
 #include <span>
 #include <string>
@@ -46,6 +47,8 @@ class NodeDelayTable {
   // most a third of the nodes of `map`, so avoiding them adds at most half to the others' load.
   // The result is valid until the next call of either method.
   std::span<const NodeId> GetSlowNodes(const ClusterMap& map, TimePoint now);
+  // Returns the sum of the estimated delays of `node_ids`, or 0 without any recent report.
+  Duration GetTotalDelay(const ClusterMap& map, std::span<const NodeId> node_ids, TimePoint now);
 
  private:
   struct WeightedMean {
@@ -56,9 +59,10 @@ class NodeDelayTable {
   };
 
   void RefreshIfDue(const ClusterMap& map, TimePoint now);
-  std::vector<NodeId> FindSlowNodes(const ClusterMap& map) const;
+  void EstimateDelays(const ClusterMap& map);
 
   absl::btree_map<NodeId, WeightedMean> means_;
+  absl::flat_hash_map<NodeId, double> estimates_us_;
   std::vector<NodeId> slow_nodes_;
   TimePoint refresh_time_;
 };

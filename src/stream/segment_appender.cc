@@ -30,6 +30,7 @@ void SegmentAppender::AppendFirst(PendingRecordList& records) {
   PendingRecord& record = records_.back();
   record.segment_offset = length_;
   record.synced_replicas.reset();
+  record.service_time = {};
   record.send_time = now;
   record.send_epoch = storage_.GetEpoch();
   storage_.affinity().AddWrittenBytes(record.payload.size());
@@ -148,7 +149,11 @@ Task<> SegmentAppender::SendToReplica(PendingRecord& record, size_t replica_inde
   }
   if (response) {
     if (response->is_namespace_full()) storage_.CountFullNodeResponse();
-    slow_replica_detector_.AddSample(replica_index, start_time, storage_.runtime().GetTime());
+    const TimePoint end_time = storage_.runtime().GetTime();
+    slow_replica_detector_.AddSample(replica_index, start_time, end_time);
+    record.service_time = std::max<Duration>(
+        record.service_time, response->has_service_time_us() ? response->service_time_us() * 1us
+                                                             : end_time - start_time);
     RecordSync(record, replica_index);
   } else if (record.status) {
     record.status = std::unexpected(std::move(response).error());

@@ -26,6 +26,7 @@ struct PendingRecord {
   Epoch send_epoch{};
   TimePoint send_time;
   TimePoint first_sync_time;  // Valid if a replica has synced it.
+  Duration service_time{};    // The maximum of the replicas that have synced it.
   bool did_first_sync_need_handshake = false;
   Status status;  // The first error since the record was last sent.
   NodeId failed_node{};

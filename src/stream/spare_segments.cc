@@ -45,11 +45,18 @@ size_t SpareSegments::CountMembers(const pb::SegmentGrant& grant,
   return group != nullptr ? group->CountMembersIn(node_ids) : 0;
 }
 
-std::pair<SegmentHealth, size_t> SpareSegments::GetRank(const pb::SegmentGrant& grant) const {
+Duration SpareSegments::GetDelay(const pb::SegmentGrant& grant) const {
+  const ReplicaGroup* group = storage_.FindGroup(GroupId{grant.group_id()});
+  return group != nullptr ? storage_.GetTotalDelay(group->node_ids) : 0s;
+}
+
+std::tuple<SegmentHealth, size_t, Duration> SpareSegments::GetRank(
+    const pb::SegmentGrant& grant) const {
   const std::vector<NodeId> late_nodes =
       storage_.late_append_nodes().GetNodes(storage_.runtime().GetTime());
   return {GetHealth(grant),
-          CountMembers(grant, late_nodes) + CountMembers(grant, storage_.GetSlowNodes())};
+          CountMembers(grant, late_nodes) + CountMembers(grant, storage_.GetSlowNodes()),
+          GetDelay(grant)};
 }
 
 const pb::SegmentGrant* SpareSegments::FindHedgeSpare(

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <optional>
+#include <tuple>
 #include <vector>
 
 #include "runtime/backoff.h"
@@ -28,12 +29,14 @@ class SpareSegments {
   SegmentHealth GetHealth(const pb::SegmentGrant& grant) const;
   // Counts the members of the group of `grant` that are among `node_ids`.
   size_t CountMembers(const pb::SegmentGrant& grant, std::span<const NodeId> node_ids) const;
+  // The sum of the NodeDelayTable's estimates for the group of `grant`.
+  Duration GetDelay(const pb::SegmentGrant& grant) const;
   bool HasHealthySpare() const;
   bool is_replenished() const { return grants_.size() >= target_count_; }
   // True if the authority answered the latest request with kNoSpace.
   bool is_pool_full() const { return is_pool_full_; }
   // Removes and returns the healthiest spare that may accept appends, and among equals the one with
-  // the fewest late and slow nodes.
+  // the fewest late and slow nodes, and then with the lowest delay.
   std::optional<pb::SegmentGrant> TakeBest();
   // Returns the best spare whose nodes are up and not among `excluded_nodes`, or nullptr.
   const pb::SegmentGrant* FindHedgeSpare(std::span<const NodeId> excluded_nodes) const;
@@ -65,7 +68,7 @@ class SpareSegments {
 
  private:
   // Lower is better.
-  std::pair<SegmentHealth, size_t> GetRank(const pb::SegmentGrant& grant) const;
+  std::tuple<SegmentHealth, size_t, Duration> GetRank(const pb::SegmentGrant& grant) const;
   bool HasFullNode(const pb::SegmentGrant& grant) const {
     return CountMembers(grant, full_nodes_) > 0;
   }

@@ -70,6 +70,9 @@ class StorageClient {
   std::span<const NodeId> GetSlowNodes() {
     return delay_table_.GetSlowNodes(map(), runtime().GetTime());
   }
+  Duration GetTotalDelay(std::span<const NodeId> node_ids) {
+    return delay_table_.GetTotalDelay(map(), node_ids, runtime().GetTime());
+  }
 
   // For a shard: the responses with AppendResponse.is_namespace_full.
   void CountFullNodeResponse() { ++full_node_response_count_; }

@@ -280,6 +280,7 @@ Task<Result<std::vector<StreamWrite>>> RecoverStream(StorageClient& storage,
       break;
     }
   }
+  if (assembler.has_parts()) storage.runtime().ReachTracePoint("stream.parts_after_gap_discarded");
   if (rewrite_allocator != nullptr) {
     CO_ASSIGN_OR_RETURN(const uint64_t acknowledged_sequence,
                         ValidateAcknowledgedSequence(request, assembler));

@@ -9,6 +9,7 @@
 
 #include "base/ids.h"
 #include "base/result.h"
+#include "base/units.h"
 #include "proto/segment.pb.h"
 #include "runtime/task.h"
 
@@ -24,6 +25,8 @@ struct StreamWrite {
   uint64_t writer_epoch = 0;  // See pb::RecordHeader. Only a recovery sets it.
   // Not empty; contiguous and ascending in logical offset.
   absl::InlinedVector<pb::Extent, 1> extents;
+  // The longest time that a part spent inside a node, mostly for its sync. Only a writer sets it.
+  Duration service_time{};
 
   uint64_t offset() const { return extents.front().offset(); }
   uint64_t end_offset() const { return extents.back().offset() + extents.back().length(); }

@@ -31,6 +31,9 @@ constexpr int kMaxTimeoutDoublingCount = 4;
 constexpr Duration kStallCheckInterval = 50ms;
 constexpr Duration kSpaceRetryInterval = 1s;
 constexpr int kMaxStandbyCount = 3;
+// A move to another group costs handshakes and a spare, and the estimates of delays are noisy.
+constexpr Duration kGroupComparisonInterval = 3s;
+constexpr Duration kGroupDelayMargin = 500us;
 constexpr Duration kProgressTimeout = 3s;
 static_assert(kMaxInFlightBytes + 2 * WriteData::kChunkSize <= WriteData::kMaxLoadedSize);
 static_assert(WriteData::kChunkSize % kMaxRecordSize == 0);
@@ -303,6 +306,7 @@ class StreamWriter::Impl {
       extent.set_group_id(appender.grant().group_id());
       extent.set_segment_offset(record.segment_offset);
       pending.group_versions[record.header.part_index()] = appender.grant().group_version();
+      pending.write.service_time = std::max(pending.write.service_time, record.service_time);
       --pending.remaining_part_count;
       if (pending.write.extents.size() > kMaxInFlightBytes / kMaxRecordSize)
         progress_deadline_ = storage_.runtime().GetDeadline(kProgressTimeout);
@@ -501,18 +505,35 @@ class StreamWriter::Impl {
     }
   }
 
+  // Returns whether a comparison is due, and other writers' reports clearly favor a spare's group.
+  bool CheckForFasterSpare(const OpenSegment& segment) {
+    const TimePoint now = storage_.runtime().GetTime();
+    if (now < next_comparison_time_) return false;
+    next_comparison_time_ = now + kGroupComparisonInterval;
+    const pb::SegmentGrant* spare = spares_.FindHedgeSpare({});
+    return spare != nullptr && IsSlowerThan(segment, *spare);
+  }
+
+  bool IsSlowerThan(const OpenSegment& segment, const pb::SegmentGrant& spare) const {
+    return spares_.GetDelay(segment.appender.grant()) >
+           spares_.GetDelay(spare) * 5 / 4 + kGroupDelayMargin;
+  }
+
   // The segment's pending records finish there, so nothing is sent twice.
   void SealSlowSegment() {
     if (slow_segment_count_ == options_.slow_replica_policy.max_segment_count || segments_.empty())
       return;
     OpenSegment& segment = segments_.back();
-    if (!segment.is_active() || !segment.appender.has_slow_replica()) return;
+    if (!segment.is_active()) return;
+    if (!segment.appender.has_slow_replica() && !CheckForFasterSpare(segment)) return;
     // The spares are a reserve for an outage of the allocator.
     if (!spares_.is_replenished() || !spares_.HasHealthySpare()) return;
     storage_.runtime().ReachTracePoint("stream.slow_segment_sealed");
     kSlowSegmentCount.Increment();
     ++slow_segment_count_;
     segment.is_sealed = true;
+    const pb::SegmentGrant& spare = *spares_.FindHedgeSpare({});
+    for (OpenSegment& other : segments_) other.is_sealed |= IsSlowerThan(other, spare);
   }
 
   SegmentList::iterator FindFastStandby(std::span<const NodeId> excluded_nodes) {
@@ -572,6 +593,7 @@ class StreamWriter::Impl {
   uint32_t slow_segment_count_ = 0;
   std::optional<Duration> min_hedge_delay_;  // Set if hedging is enabled.
   TimePoint hedge_check_time_ = TimePoint::max();
+  TimePoint next_comparison_time_;
   uint64_t hedge_count_ = 0;
   bool is_loading_ = false;
   TimePoint progress_deadline_;

@@ -36,6 +36,7 @@ class WriteAssembler {
   void SkipLostWrites();
 
   uint64_t next_sequence() const { return next_sequence_; }
+  bool has_parts() const { return !parts_.empty(); }
   // The highest sequence number that any record reports as acknowledged.
   uint64_t acknowledged_sequence() const { return acknowledged_sequence_; }
 

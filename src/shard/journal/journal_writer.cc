@@ -8,8 +8,7 @@
 namespace epochfs {
 namespace {
 
-// A batch waits for the acknowledgement of the previous one, unless it is large. A second small one
-// in flight would queue at the storage nodes and cost another sync (journal/server-speed.md).
+// A batch of this size does not wait for the BatchPacer.
 constexpr size_t kLargeBatchSize = 512 * kKiB;
 
 constexpr SlowReplicaPolicy kSlowReplicaPolicy{
@@ -62,8 +61,10 @@ Task<Status> JournalWriter::Run(Listener& listener) {
   co_return stream_.status();
 }
 
+// Needs no timer: a batch that the pacer delays leaves with a later request or acknowledgement.
 bool JournalWriter::ShouldSendBatch() const {
-  return is_write_requested() && (sent_batch_count_ == 0 || open_batch_.size() >= kLargeBatchSize);
+  return is_write_requested() && (open_batch_.size() >= kLargeBatchSize ||
+                                  pacer_.CanSend(runtime_.GetTime(), sent_batch_count_));
 }
 
 Task<> JournalWriter::WriteBatch(Listener& listener) {
@@ -71,8 +72,9 @@ Task<> JournalWriter::WriteBatch(Listener& listener) {
   Bytes batch = open_batch_.TakeBatch();
   const uint64_t offset = std::exchange(open_batch_offset_, open_batch_offset_ + batch.size());
   pending_batches_.back().end_offset = open_batch_offset_;
-  ++sent_batch_count_;
+  if (++sent_batch_count_ > 1) runtime_.ReachTracePoint("shard.batch_pipelined");
   const TimePoint send_time = runtime_.GetTime();
+  pacer_.RecordSend(send_time);
   const uint64_t extent_count =
       manifest_.extent_count() + stream_.hedge_count() - sealed_hedge_count_;
   const uint64_t doubling_count =
@@ -86,6 +88,7 @@ Task<> JournalWriter::WriteBatch(Listener& listener) {
   if (!write) co_return;
 
   ExtendLease(send_time);
+  pacer_.RecordAcknowledgement(runtime_.GetTime() - send_time, write->service_time);
   kJournalBytes.Increment(static_cast<double>(batch.size()));
   kBatchLatency.Observe(GetPendingDuration());
   manifest_.AddWrite(*write);
@@ -155,6 +158,12 @@ void JournalWriter::ExtendLease(TimePoint send_time) {
 
 Duration JournalWriter::GetPendingDuration() const {
   return pending_batches_.empty() ? 0s : runtime_.GetTime() - pending_batches_.front().request_time;
+}
+
+void JournalWriter::SealSegment() {
+  stream_.SealSegment();
+  sealed_hedge_count_ = stream_.hedge_count();
+  runtime_.ReachTracePoint("shard.journal_sealed");
 }
 
 void JournalWriter::ReportFinishedSegments() {

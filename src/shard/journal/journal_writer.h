@@ -3,6 +3,7 @@
 #include <deque>
 
 #include "shard/journal/batch_format.h"
+#include "shard/journal/batch_pacer.h"
 #include "shard/journal/journal_manifest.h"
 #include "stream/stream_writer.h"
 
@@ -55,10 +56,7 @@ class JournalWriter {
   Duration GetPendingDuration() const;
 
   // Makes later batches use another segment, so that trimming frees the earlier ones.
-  void SealSegment() {
-    stream_.SealSegment();
-    sealed_hedge_count_ = stream_.hedge_count();
-  }
+  void SealSegment();
   void ReportFinishedSegments();
 
  private:
@@ -81,6 +79,7 @@ class JournalWriter {
   JournalManifest& manifest_;
   ShardSegmentAllocator allocator_;
   StreamWriter stream_;
+  BatchPacer pacer_;
   BatchBuilder open_batch_;
   uint64_t open_batch_offset_;
   std::deque<PendingBatch> pending_batches_;  // The sent ones, then the open one if requested.

@@ -96,8 +96,10 @@ Task<Result<pb::AppendResponse>> AppendHandler::Append(CallContext& context,
   if (payload_size > kMaxSmallTransferSize) last_bulk_sync_time_ = runtime_.GetTime();
   heartbeats_.AddWrittenBytes(payload_size);
   kAppendedBytes.Increment(static_cast<double>(payload_size));
-  kAppendLatency.Observe(runtime_.GetTime() - start_time);
+  const Duration service_time = runtime_.GetTime() - start_time;
+  kAppendLatency.Observe(service_time);
   pb::AppendResponse response;
+  response.set_service_time_us(service_time / 1us);
   response.set_is_namespace_full(request.space_class() == pb::SPACE_CLASS_JOURNAL &&
                                  store_.ExceedsNamespaceLimit());
   co_return response;

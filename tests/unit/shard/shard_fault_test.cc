@@ -11,11 +11,12 @@ constexpr ShardId kShard{0};
 class ModelCluster {
  public:
   explicit ModelCluster(uint64_t seed, size_t server_count = 3,
-                        uint64_t checkpoint_interval_bytes = 128 * kKiB)
+                        uint64_t checkpoint_interval_bytes = 128 * kKiB, size_t node_count = 6)
       : simulator(seed),
         cluster(simulator,
                 {.shard_count = 1,
                  .metadata_server_count = server_count,
+                 .storage_node_count = node_count,
                  .metadata = {.memory_budget_bytes = (256 * kKiB) << (seed % 3 * 2),
                               .max_checkpoint_interval_bytes = checkpoint_interval_bytes}},
                 [this](Runtime& runtime, ServerOptions server, MetadataServerOptions options) {
@@ -340,6 +341,77 @@ TEST(ShardFaultTest, StatusWarnsUntilTheStandbyHasCaughtUp) {
   test.simulator.network().Heal();
   test.simulator.RunFor(20s);
   EXPECT_EQ(count_warnings(), 0);
+}
+
+// Each packet takes milliseconds, and some take much longer, so batches overlap and are hedged.
+void AddNetworkJitter(ModelCluster& test) {
+  test.simulator.network().SetLatency({1ms, 4ms});
+  for (const SimulatedProcess* node : test.cluster.nodes()) {
+    test.simulator.network().SetLinkFaults(*node,
+                                           {.max_extra_latency = 6ms, .loss_probability = 0.01});
+  }
+}
+
+TEST(ShardFaultTest, SurvivesFailuresWithSeveralBatchesInFlight) {
+  for (const uint64_t seed : GetTestSeeds(6)) {
+    ModelCluster test(seed);
+    AddNetworkJitter(test);
+    RandomSource& random = test.simulator.random();
+    for (int failure_index = 0; failure_index < 4; ++failure_index) {
+      ASSERT_TRUE(test.RunUntilVerified());
+      ASSERT_TRUE(test.RunUntilTracePoint("shard.batch_pipelined"));
+      test.simulator.RunFor(random.DrawDuration({0s, 5ms}));
+      SimulatedProcess& server = test.cluster.GetActiveServer(kShard);
+      SimulatedProcess& node =
+          *test.cluster.nodes()[random.DrawInteger(test.cluster.nodes().size())];
+      node.CutPower();
+      if (failure_index % 2 == 0) {
+        server.CutPower();
+      } else {
+        test.simulator.network().Isolate(server);  // Its batches arrive after the takeover.
+      }
+      ASSERT_TRUE(test.RunUntilTracePoint("shard.serving"));
+      test.simulator.network().Heal();
+      node.Restart();
+      if (!server.is_running()) server.Restart();
+    }
+    ASSERT_TRUE(test.RunUntilVerified());
+  }
+}
+
+// Withholds the batches of the journal's segment, for less than the timeout of a resend. Returns
+// whether a checkpoint sealed that segment meanwhile, so that later batches use another one.
+bool BlockJournalUntilSeal(ModelCluster& test) {
+  const pb::ShardImage image = test.simulator.Run(test.cluster.GetShardImage(kShard)).value();
+  if (image.extents().empty()) return false;
+  for (const SimulatedProcess* node :
+       test.cluster.GetMembers(GroupId{image.extents().rbegin()->group_id()})) {
+    test.simulator.network().Block(test.cluster.GetActiveServer(kShard), *node);
+  }
+  return test.RunUntilTracePoint("shard.journal_sealed", 150ms);
+}
+
+TEST(ShardFaultTest, DiscardsADurableBatchThatFollowsALostOne) {
+  for (const uint64_t seed : GetTestSeeds(4)) {
+    ModelCluster test(seed, /*server_count=*/3, /*checkpoint_interval_bytes=*/32 * kKiB,
+                      /*node_count=*/24);
+    for (int failure_count = 0;
+         test.simulator.GetTracePointCount("stream.parts_after_gap_discarded") == 0;) {
+      test.simulator.RunFor(test.simulator.random().DrawDuration({0s, 1s}));
+      if (!BlockJournalUntilSeal(test)) {
+        test.simulator.network().Heal();
+        continue;
+      }
+      ASSERT_LT(++failure_count, 20);
+      test.simulator.RunFor(30ms);
+      SimulatedProcess& server = test.cluster.GetActiveServer(kShard);
+      server.CutPower();
+      test.simulator.network().Heal();
+      ASSERT_TRUE(test.RunUntilTracePoint("shard.serving"));
+      server.Restart();
+      ASSERT_TRUE(test.RunUntilVerified());
+    }
+  }
 }
 
 // Injects one fault at a time. Storage nodes lose no synced data.

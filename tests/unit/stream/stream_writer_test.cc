@@ -178,6 +178,28 @@ TEST_F(SlowReplicaTest, WriterStaysIfAllNodesAreSlow) {
   EXPECT_EQ(CountSlowSegments(), 0);
 }
 
+// The replicas are equally slow, so only the reports of other writers can show it.
+TEST_F(SlowReplicaTest, WriterLeavesAGroupThatOthersReportAsSlow) {
+  ASSERT_OK_AND_ASSIGN(const StreamWrite first_write, Write(100));
+  StorageClient& storage = writer_instance.storage();
+  const ReplicaGroup slow_group = *storage.FindGroup(GroupId{first_write.extents[0].group_id()});
+  for (int second = 0; second < 20; ++second) {
+    NodeDelaySamples samples;
+    for (const auto& [node_id, node] : storage.map().nodes())
+      samples.AddSample(node_id, std::ranges::count(slow_group.node_ids, node_id) > 0 ? 3ms : 1ms);
+    NodeDelayReport report;
+    samples.MoveToReport(report);
+    storage.AddDelayReport(report);
+    ASSERT_OK(Write(100));
+    simulator.RunFor(1s);
+  }
+  ASSERT_OK_AND_ASSIGN(const StreamWrite write, Write(100));
+  EXPECT_EQ(
+      storage.FindGroup(GroupId{write.extents[0].group_id()})->CountMembersIn(slow_group.node_ids),
+      0U);
+  EXPECT_EQ(CountSlowSegments(), 1);
+}
+
 // Every group has the slow node.
 class UnavoidableSlowReplicaTest : public SlowReplicaTest {
  protected:
