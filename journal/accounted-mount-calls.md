@@ -39,6 +39,6 @@ the kernel sends no request. [POSIX support](../docs/posix.md) describes the lim
 
 ## Still open
 
-A split write applies in part if its buffers cannot be read or told apart: [the cases](../docs/posix.md#large-writes) are an invalid, changing or stalled buffer, a mapping of the same file above 256 MiB, a 32-bit program for
-another processor than x86, and some AIO batches and vector writes. The count is exact, and ext4 returns a short count on a full disk too, but it does not interleave two writes. Refusing them would fail
-every such call for good, including a virtual machine's AIO writes with many buffers, so it was left.
+A split write applies in part if its buffers cannot be read: [the cases](../docs/posix.md#large-writes) are an invalid, changing or stalled buffer, and a mapping of the same file above 256 MiB.
+[AIO batches and vector writes](split-aio-writes.md) were fixed later. The count is exact, and ext4 returns a short count on a full disk too, but it does not interleave two writes. Refusing them would fail
+such calls for good, so it was left.

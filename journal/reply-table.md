@@ -111,4 +111,6 @@ result must match a version between the last one completed or observed before it
 | Renames beside 12 threads that look up the old name, run concurrently with 0.2.0 | 1 of 10,193 entries was detached; with 0.2.0, 173 of 7,909 |
 
 It found [one bug in the read table](hot-files.md#reads), and one that 0.2.0 has too. `IsStatOfDescendant` does not see a symbolic link on another file
-system that is mounted below a directory. If that link leads back to the directory, the `stat` gets its cached times and link count. That remains open.
+system that is mounted below a directory. If that link leads back to the directory, the `stat` got its cached times and link count. A path that passes a mount point now
+gets exact ones (`test_stat_through_a_link_on_a_submount_has_the_current_link_count`). A lookup without a following `GETATTR` would also show the crossing, at no cost, but
+not for a walk that starts in the submount, nor with cached entries. So the mount reads the caller's table of mount points.

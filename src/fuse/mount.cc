@@ -118,7 +118,7 @@ Task<Status> ServeMount(SystemRuntime& runtime, Client& client, MountOptions opt
   CO_ASSIGN_OR_RETURN(const auto identity, fuse::ReadFileIdentity(options.mount_point));
   mount.device = identity.device;
   mount.mapping_scanner.set_device(mount.device);
-  mount.kernel_sizes.refresher().SetMount(options.mount_point, mount.device);
+  mount.inode_updater.SetMount(options.mount_point, mount.device);
   fuse::RemountFence remount_fence(runtime, client);
   if (mount.has_write_privileges) {
     const Status status = co_await remount_fence.Start(options.mount_point, mount.device);
@@ -155,7 +155,8 @@ Task<Status> ServeMount(SystemRuntime& runtime, Client& client, MountOptions opt
     co_await mount.page_cache.Stop();
     co_await mount.hidden_connection.Stop();
     co_await mount.kernel_sizes.Stop();
-    co_await mount.entry_invalidator.Stop();
+    co_await mount.inode_updater.Stop();
+    co_await mount.entry_invalidations.Stop();
     co_await mount.dispatcher.StopReceiverThreads();
   };
   const auto wait_until_stopped = [&]() -> Task<> {

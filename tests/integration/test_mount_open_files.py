@@ -436,6 +436,32 @@ def test_append_after_a_truncation_is_not_zeroed_on_a_writers_mount(
         check_changes_beside_page_reads(mounted_directories, change_count=600)
 
 
+def test_spliced_append_is_not_zeroed_in_its_pipe(mounted_directories: Directories) -> None:
+    def check_tail() -> None:
+        with ExitStack() as stack:
+            read_end, write_end = os.pipe()
+            for descriptor in read_end, write_end:
+                stack.callback(os.close, descriptor)
+            start_index = round_index
+            size = os.sendfile(write_end, reader.fileno(), 0, 2 * PAGE_SIZE)
+            time.sleep(0.001)
+            data = os.read(read_end, size)
+            # A truncation may zero the pages in a pipe, as on a local disk.
+            assert 0 not in data or start_index is None or start_index != round_index
+
+    first, second = mounted_directories
+    (first / "file").write_bytes(b"x" * 1000)
+    round_index: int | None = None
+    with open(first / "file", "ab", 0) as writer, open(second / "file", "r+b", 0) as reader:
+        with repeat_calls(*3 * [check_tail], lambda: os.pwrite(reader.fileno(), b"x", 0)):
+            for index in range(200):
+                round_index = None
+                writer.truncate(1000 - index)
+                round_index = index
+                for _ in range(3):
+                    writer.write(b"x" * 700)
+
+
 @pytest.mark.parametrize("call", [os.stat, os.utime])
 def test_new_size_in_a_reply_exposes_no_zeros_of_the_last_page(
     mounted_directories: Directories, call: Callable[[Path], object]

@@ -1,7 +1,6 @@
 #include "fuse/cache/change_reply.h"
 
 #include "fuse/caller/call_buffers.h"
-#include "fuse/caller/caller.h"
 
 namespace epochfs::fuse {
 namespace {
@@ -19,42 +18,40 @@ constexpr Duration kProofTimeout = 5s;
 
 // Returns whether the thread is blocked in a read, a write or a page fault of its program. A write
 // holds the inode lock while it faults in its buffer, before any request, so it blocks the probe.
-bool HasLeftZeroingCall(pid_t thread_id) {
-  const auto call = GetProcInspector().ReadSystemCall(thread_id, InodeId{});
+bool HasLeftZeroingCall(CallerInspector& inspector, pid_t thread_id) {
+  const auto call = inspector.ReadSystemCall(thread_id, InodeId{});
   return call && (call->is_page_fault || call->type == SystemCall::Type::kAio ||
                   IsReadCall(*call) || IsWriteCall(*call));
 }
 
 }  // namespace
 
-bool ChangeReply::IsCertainlyApplied() const {
-  return applied_.is_set() || IsSleepingOrExited(thread_id_);
-}
+bool ChangeReply::IsCertainlyApplied() const { return applied_.is_set() || IsSleepingOrExited(); }
 
 bool ChangeReply::MayBePending(Stage stage) const {
   if (applied_.is_set() || has_wait_ended_) return false;
   if (thread_id_ == 0) return probe_ != Probe::kUnavailable;
   return stage == Stage::kAttributesStored
-             ? !IsBlockedOrExited(thread_id_)
-             : !IsSleepingOrExited(thread_id_) && !HasLeftZeroingCall(thread_id_);
+             ? inspector_.ReadState(thread_id_) == ThreadState::kRunning
+             : !IsSleepingOrExited() && !HasLeftZeroingCall(inspector_, thread_id_);
 }
 
 Task<> ChangeReply::WaitForStage(Runtime& runtime, Stage stage, std::function<void()> start_probe) {
   if (!MayBePending(stage)) co_return;
   const TimePoint deadline = runtime.GetDeadline(kProofTimeout);
   TimePoint sleep_deadline = deadline;
-  const Duration start_cpu_time = ReadCpuTime(thread_id_);
+  const Duration start_cpu_time = inspector_.ReadCpuTime(thread_id_);
   for (Duration interval = kMinPollInterval; MayBePending(stage);
        interval = std::min(2 * interval, kMaxPollInterval)) {
     const bool is_thread_visible = start_cpu_time != Duration::max();
     if (!is_thread_visible || interval >= kProbePollInterval) start_probe();
     co_await RunUntil(applied_.Wait(), runtime.Sleep(interval));
     const bool has_timeout = !is_thread_visible || probe_ == Probe::kUnavailable;
-    if (!IsInUninterruptibleSleepOrExited(thread_id_))
+    if (!inspector_.HasStateOrExited(thread_id_, ThreadState::kUninterruptible))
       sleep_deadline = runtime.GetDeadline(kProofTimeout);
-    has_wait_ended_ |=
-        runtime.GetTime() >= (has_timeout ? deadline : sleep_deadline) ||
-        (is_thread_visible && ReadCpuTime(thread_id_) - start_cpu_time >= kMaxReplyCpuTime);
+    has_wait_ended_ |= runtime.GetTime() >= (has_timeout ? deadline : sleep_deadline) ||
+                       (is_thread_visible &&
+                        inspector_.ReadCpuTime(thread_id_) - start_cpu_time >= kMaxReplyCpuTime);
   }
 }
 

@@ -4,6 +4,7 @@
 
 #include <functional>
 
+#include "fuse/caller/caller_inspector.h"
 #include "runtime/runtime.h"
 #include "runtime/sync.h"
 
@@ -23,8 +24,10 @@ class ChangeReply {
   };
 
   // `thread_id` is 0 outside the mount's PID namespace.
-  ChangeReply(pid_t thread_id, bool holds_inode_lock)
-      : thread_id_(thread_id), probe_(holds_inode_lock ? Probe::kUnstarted : Probe::kUnavailable) {}
+  ChangeReply(CallerInspector& inspector, pid_t thread_id, bool holds_inode_lock)
+      : inspector_(inspector),
+        thread_id_(thread_id),
+        probe_(holds_inode_lock ? Probe::kUnstarted : Probe::kUnavailable) {}
 
   bool IsFromThread(pid_t thread_id) const { return thread_id != 0 && thread_id == thread_id_; }
   // Unlike !MayBePending, this is never true for lack of information.
@@ -41,6 +44,11 @@ class ChangeReply {
  private:
   enum class Probe : uint8_t { kUnstarted, kStarted, kUnavailable };
 
+  bool IsSleepingOrExited() const {
+    return inspector_.HasStateOrExited(thread_id_, ThreadState::kSleeping);
+  }
+
+  CallerInspector& inspector_;
   const pid_t thread_id_;
   Probe probe_;
   bool has_wait_ended_ = false;  // By the thread's CPU time, or by the timeout.

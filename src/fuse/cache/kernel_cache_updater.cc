@@ -36,7 +36,7 @@ Task<> KernelCacheUpdater::UpdateAttributes(InodeId inode, KnownAttributesGetter
     co_await RunUntil(mount_.page_cache.WaitForChange(inode),
                       mount_.runtime.Sleep(kEarlierRefreshTimeout));
   };
-  co_await RunUntil(kernel_sizes.refresher().WaitForEarlierJobs(inode), wait_for_change());
+  co_await RunUntil(mount_.inode_updater.WaitForEarlierJobs(inode), wait_for_change());
   co_await kernel_sizes.WaitForChangingThread(node);
   const pb::Attributes attributes = get_attributes().attributes;
   const bool has_new_owner = mount_.reported_attributes.MayHaveOtherOwner(attributes);
@@ -44,7 +44,9 @@ Task<> KernelCacheUpdater::UpdateAttributes(InodeId inode, KnownAttributesGetter
   co_await kernel_sizes.EnsureSize(node, attributes.size());
   // No notification lowers the size or sets the owner.
   if (!has_new_owner && !kernel_sizes.MayExceedSize(node, attributes.size())) co_return;
+  const uint64_t lowering_id = kernel_sizes.BeginLowering(node);
   if (!co_await RefreshOpenFile(node, get_attributes)) co_return;
+  kernel_sizes.ConfirmLowering(node, lowering_id);
   if (has_new_owner) mount_.reported_attributes.ConfirmOwner(attributes);
 }
 
@@ -64,9 +66,9 @@ Task<> KernelCacheUpdater::UpdateOwner(pb::Attributes attributes) {
   for (const auto& [node_id, may_be_open] : may_be_open_by_node_id) {
     co_await mount_.kernel_sizes.WaitForChangingThread(node_id);
     if (!mount_.session.InvalidateAttributes(node_id)) continue;
-    AttributeRefresher::Target target{.node = node_id, .should_search_all_processes = may_be_open};
+    InodeUpdater::Target target{.node = node_id, .should_search_all_processes = may_be_open};
     if (node_id == mount_.session.root().id) target.path = mount_.mount_point;
-    co_await mount_.kernel_sizes.refresher().RefreshAttributes(std::move(target), nullptr);
+    co_await mount_.inode_updater.RefreshAttributes(std::move(target), nullptr);
   }
 }
 
@@ -98,13 +100,12 @@ bool KernelCacheUpdater::MayHaveOpenDirectoryOrFifo(ShardId shard_id) const {
 Task<bool> KernelCacheUpdater::RefreshOpenFile(KernelNode node,
                                                KnownAttributesGetter get_attributes) {
   KernelSizes& kernel_sizes = mount_.kernel_sizes;
-  AttributeRefresher::Target target{.node = node,
-                                    .thread_ids = kernel_sizes.ListOpeningThreads(node),
-                                    .path = GetInodePath(mount_.mount_point, node)};
+  InodeUpdater::Target target{.node = node,
+                              .thread_ids = kernel_sizes.ListOpeningThreads(node),
+                              .path = mount_.inode_updater.GetInodePath(node)};
   while (true) {
-    using enum AttributeRefresher::Outcome;
-    const auto outcome =
-        co_await kernel_sizes.refresher().RefreshAttributes(target, get_attributes);
+    using enum InodeUpdater::Outcome;
+    const auto outcome = co_await mount_.inode_updater.RefreshAttributes(target, get_attributes);
     // The call during which the kernel ignores the replies may wait for the changing client.
     if (outcome == kIgnored) StartRefreshAfterCall(node);
     if (outcome != kFailed) co_return outcome == kCached;
@@ -126,8 +127,8 @@ void KernelCacheUpdater::StartRefreshAfterCall(KernelNode node) {
   if (lock_probes_.Contains(node.id)) return;
   deferred_refreshes_.Spawn([this, node, probe = lock_probes_.Begin(node.id)]() mutable -> Task<> {
     KernelSizes& kernel_sizes = mount_.kernel_sizes;
-    const bool has_call_ended = co_await kernel_sizes.refresher().ProbeInodeLock(
-        node, kernel_sizes.ListOpeningThreads(node));
+    const bool has_call_ended =
+        co_await mount_.inode_updater.ProbeInodeLock(node, kernel_sizes.ListOpeningThreads(node));
     probe.reset();
     if (has_call_ended && mount_.file_nodes.IsOpen(node.inode())) co_await RefreshOpenFile(node);
   });

@@ -22,7 +22,7 @@ class KernelCacheUpdater final : private KernelCacheObserver {
   // those sessions, and updates the owners of the open directories and FIFOs.
   void RecordEviction();
   // Makes the kernel cache the current size and owner, however long that takes. Returns false if it
-  // has not, and the file is closed or being resized. See AttributeRefresher for
+  // has not, and the file is closed or being resized. See InodeUpdater for
   // `get_attributes`.
   Task<bool> RefreshOpenFile(KernelNode node, KnownAttributesGetter get_attributes = nullptr);
   // The same in the background, once the call that holds the inode lock has ended.

@@ -1,10 +1,8 @@
 #include "fuse/cache/kernel_link_counts.h"
 
-#include <fcntl.h>
 #include <unistd.h>
 
-#include "fuse/ops/mount_state.h"
-#include "runtime/compute_on_worker.h"
+#include "fuse/cache/inode_updater.h"
 
 namespace epochfs::fuse {
 namespace {
@@ -13,38 +11,22 @@ namespace {
 constexpr uint32_t kMinLinkCountBeforeRemoval = 2;
 // A thread that is still running this long after its reply has presumably left the call.
 constexpr Duration kDecrementTimeout = 100ms;
-// The kernel ignores a reply that another change of its inode has overtaken.
-constexpr int kMaxFetchCount = 32;
-
-void FetchUntilLinkCountIsRaised(const AttributeRefresher& refresher, KernelNode node) {
-  const FileDescriptor file = refresher.OpenNode(node);
-  struct statx attributes{};
-  const auto read_link_count = [&](int flags) {
-    return statx(file.get(), "", AT_EMPTY_PATH | flags, STATX_NLINK, &attributes) == 0;
-  };
-  for (int count = 0; count < kMaxFetchCount; ++count) {
-    if (!read_link_count(AT_STATX_FORCE_SYNC) || !read_link_count(AT_STATX_DONT_SYNC) ||
-        attributes.stx_nlink >= kMinLinkCountBeforeRemoval) {
-      break;
-    }
-  }
-}
 
 }  // namespace
 
 Task<bool> KernelLinkCounts::PrepareRemovalReply(pid_t thread_id, KernelNode file) {
-  if (mount_.client.HasRemovedLastLink(file.inode())) co_return true;
+  if (client_.HasRemovedLastLink(file.inode())) co_return true;
   const auto removal = std::make_shared<Removal>();
-  removal->thread = mount_.callers.threads.GetRecord(thread_id);
+  removal->thread = callers_.threads.GetRecord(thread_id);
   last_removals_.Store(file.inode(), removal);
-  mount_.reply_table.InvalidateAttributes(file.inode());
-  const uint32_t min_link_count = mount_.reported_attributes.GetMinLinkCount(file.inode());
+  table_.InvalidateAttributes(file.inode());
+  const uint32_t min_link_count = reported_attributes_.GetMinLinkCount(file.inode());
   if (min_link_count < kMinLinkCountBeforeRemoval) {
     refreshes_.Spawn(RefreshLinkCount(file, removal));
-    co_await RunUntil(removal->refreshed.Wait(), mount_.runtime.Sleep(kRootLockTimeout));
+    co_await RunUntil(removal->refreshed.Wait(), runtime_.Sleep(kRootLockTimeout));
   }
-  mount_.reported_attributes.SetMinLinkCount(
-      file.inode(), std::max(min_link_count, kMinLinkCountBeforeRemoval) - 1);
+  reported_attributes_.SetMinLinkCount(file.inode(),
+                                       std::max(min_link_count, kMinLinkCountBeforeRemoval) - 1);
   co_return false;
 }
 
@@ -52,17 +34,17 @@ void KernelLinkCounts::RecordRemovalReply(KernelNode file) {
   const std::shared_ptr<Removal> removal = last_removals_.Find(file.inode()).value_or(nullptr);
   if (!removal || removal->reply_time) return;
   removal->request_count = removal->thread->request_count();
-  removal->reply_time = mount_.runtime.GetTime();
+  removal->reply_time = runtime_.GetTime();
 }
 
 bool KernelLinkCounts::TryPrepareReply(pid_t thread_id, pb::Attributes& attributes) {
   // A `link` sends a request for a directory before it checks the count.
   if (S_ISDIR(attributes.mode())) {
     const auto is_late = [this](const std::shared_ptr<Removal>& removal) {
-      return removal->reply_time && mount_.runtime.GetTime() < removal->refresh_deadline;
+      return removal->reply_time && runtime_.GetTime() < removal->refresh_deadline;
     };
     return std::ranges::none_of(refreshing_removals_, is_late) ||
-           mount_.callers.inspector.ReadProcessId(thread_id) == getpid();
+           callers_.inspector.ReadProcessId(thread_id) == getpid();
   }
   if (attributes.link_count() != 1) return true;
   const InodeId inode{attributes.inode()};
@@ -72,7 +54,7 @@ bool KernelLinkCounts::TryPrepareReply(pid_t thread_id, pb::Attributes& attribut
     last_removals_.Extract(inode);
     return true;
   }
-  if (mount_.callers.inspector.ReadProcessId(thread_id) != getpid()) return false;
+  if (callers_.inspector.ReadProcessId(thread_id) != getpid()) return false;
   attributes.set_link_count(kMinLinkCountBeforeRemoval);
   return true;
 }
@@ -84,22 +66,20 @@ bool KernelLinkCounts::MayDelayReply(const pb::Attributes& attributes) const {
 }
 
 bool KernelLinkCounts::IsPending(const Removal& removal) const {
-  const TimePoint now = mount_.runtime.GetTime();
+  const TimePoint now = runtime_.GetTime();
   if (!removal.reply_time || now < removal.refresh_deadline) return true;
   return now < *removal.reply_time + kDecrementTimeout &&
          removal.thread->request_count() == removal.request_count &&
-         !IsSleepingOrExited(removal.thread->thread_id());
+         !callers_.inspector.HasStateOrExited(removal.thread->thread_id(), ThreadState::kSleeping);
 }
 
 Task<> KernelLinkCounts::RefreshLinkCount(KernelNode file, std::shared_ptr<Removal> removal) {
-  removal->refresh_deadline = mount_.runtime.GetDeadline(kRootLockTimeout);
+  removal->refresh_deadline = runtime_.GetDeadline(kRootLockTimeout);
   const auto entry = refreshing_removals_.insert(refreshing_removals_.end(), removal);
-  mount_.reply_table.InvalidateAllRows();
-  const auto attributes = co_await mount_.client.GetAttributes(file.inode());
-  if (attributes && attributes->link_count() > 0) {
-    co_await mount_.path_walkers.RunOnWorker(
-        [this, file] { FetchUntilLinkCountIsRaised(mount_.kernel_sizes.refresher(), file); });
-  }
+  table_.InvalidateAllRows();
+  const auto attributes = co_await client_.GetAttributes(file.inode());
+  if (attributes && attributes->link_count() > 0)
+    co_await raise_count_(file, kMinLinkCountBeforeRemoval);
   refreshing_removals_.erase(entry);
   removal->refresh_deadline = {};
   removal->refreshed.Set();

@@ -7,16 +7,26 @@
 
 #include <list>
 
-#include "fuse/caller/thread_record.h"
+#include "client/client.h"
+#include "fuse/cache/attributes.h"
+#include "fuse/cache/reply_table.h"
+#include "fuse/caller/calling_thread.h"
 #include "runtime/sync.h"
 
 namespace epochfs::fuse {
 
-struct MountState;
-
 class KernelLinkCounts {
  public:
-  explicit KernelLinkCounts(MountState& mount) : mount_(mount) {}
+  // See InodeUpdater::RaiseLinkCount.
+  using CountRaiser = std::function<Task<>(KernelNode, uint32_t min_link_count)>;
+
+  KernelLinkCounts(CallerContext& callers, Client& client, ReportedAttributes& reported_attributes,
+                   ReplyTable& table, CountRaiser raise_count)
+      : callers_(callers),
+        client_(client),
+        reported_attributes_(reported_attributes),
+        table_(table),
+        raise_count_(std::move(raise_count)) {}
 
   // Call before the reply to a request that has removed a name of `file`. Returns whether
   // that reply may be threaded.
@@ -43,7 +53,12 @@ class KernelLinkCounts {
   bool IsPending(const Removal& removal) const;
   Task<> RefreshLinkCount(KernelNode file, std::shared_ptr<Removal> removal);
 
-  MountState& mount_;
+  CallerContext& callers_;
+  Runtime& runtime_ = callers_.runtime;
+  Client& client_;
+  ReportedAttributes& reported_attributes_;
+  ReplyTable& table_;
+  CountRaiser raise_count_;
   // The kernel's lock on a file serializes its removals.
   GenerationalMap<InodeId, std::shared_ptr<Removal>, 3'500> last_removals_;
   std::list<std::shared_ptr<Removal>> refreshing_removals_;

@@ -4,9 +4,6 @@
 #include <fcntl.h>
 #include <unistd.h>
 
-#include <atomic>
-
-#include "fuse/caller/caller.h"
 #include "fuse/caller/open_flags.h"
 
 namespace epochfs::fuse {
@@ -14,10 +11,8 @@ namespace {
 
 // A notification may block on a page that stays locked until the calling request is answered.
 constexpr Duration kNotificationTimeout = 200ms;
-constexpr Duration kMinThreadPollInterval = 50us;
-constexpr Duration kMaxThreadPollInterval = 50ms;
-// Distinguishes the lock of a read from the brief ones of a fault or another drop.
-constexpr Duration kMinPageReadLockDuration = 50ms;
+// Bounds the repeated reads of a page at the end of a file that keeps growing.
+constexpr int kMaxPageReadCount = 64;
 // For a refresh whose getattr may wait for the page of the calling read.
 constexpr Duration kPageReadRefreshTimeout = 1s;
 
@@ -26,7 +21,7 @@ constexpr Duration kPageReadRefreshTimeout = 1s;
 // Removes the sizes from before another client's writes. Without a writer, no append has taken one.
 Task<> KernelSizes::PrepareOpenReply(KernelNode node, FileHandle file, uint64_t size,
                                      int open_flags, pid_t thread_id) {
-  OpenNode& state = AcquireNode(node);
+  OpenNode& state = *AcquireNode(node).release();  // Until RecordClose.
   state.opening_threads[file] = thread_id;
   if (IsReadable(open_flags)) ++state.reader_count;
   if (!IsWritable(open_flags)) co_return;
@@ -74,9 +69,8 @@ void KernelSizes::RecordRestoredSize(KernelNode node) {
 }
 
 void KernelSizes::RecordChangingThread(KernelNode node, pid_t thread_id, bool holds_inode_lock) {
-  OpenNode& state = AcquireNode(node);
-  state.sizes.change_reply = std::make_shared<ChangeReply>(thread_id, holds_inode_lock);
-  ReleaseNode(node);
+  AcquireNode(node)->sizes.change_reply =
+      std::make_shared<ChangeReply>(callers_.inspector, thread_id, holds_inode_lock);
 }
 
 void KernelSizes::RecordLockAcquisition(KernelNode node) {
@@ -86,7 +80,7 @@ void KernelSizes::RecordLockAcquisition(KernelNode node) {
 }
 
 void KernelSizes::BeginTruncation(KernelNode node) {
-  OpenNode& state = AcquireNode(node);
+  OpenNode& state = *AcquireNode(node).release();  // Until EndTruncation.
   state.is_size_frozen = true;
   state.sizes.last = state.min_size;  // The kernel may already have ignored the last reply.
 }
@@ -98,29 +92,58 @@ Task<> KernelSizes::EndTruncation(KernelNode node) {
   ReleaseNode(node);
 }
 
+void KernelSizes::RecordSize(CallingThread& request, KernelNode node, uint64_t size) {
+  const NodeReference state = AcquireNode(node);
+  ReportedSizes& sizes = state->sizes;
+  if (size < sizes.max_sent || (size > state->applied_size && sizes.possible.HasValueBelow(size)))
+    sizes.zeroings.AddReply(request, size, /*is_exposed=*/state->HasPendingNotification());
+  RecordSize(node, size);
+}
+
 void KernelSizes::RecordSize(KernelNode node, uint64_t size) {
-  OpenNode& state = AcquireNode(node);
-  if (HasPaddingBelow(node, size) || state.is_evicted) session_.InvalidateAttributes(node);
+  OpenNode& state = open_nodes_.at(node.id);
+  state.sizes.RecordSentSize(size);
+  state.applied_size = std::min(state.applied_size, size);
+  if (HasPaddingBelow(node, size) || state.is_evicted) kernel_.InvalidateAttributes(node);
   if (size < state.raised_size) ++state.decrease_count;
   state.sizes.last = state.is_size_frozen ? std::min(state.sizes.last, size) : size;
   state.sizes.possible.Add(size);
   state.min_size = std::min(state.min_size, size);
   state.ensured_size = std::min(state.ensured_size, size);
   state.inflated_size.reset();
-  ReleaseNode(node);
+}
+
+Task<Result<BytesList>> KernelSizes::ReadPages(KernelNode node, FileHandle file, uint64_t offset,
+                                               size_t size) {
+  const NodeReference state = AcquireNode(node);
+  CO_RETURN_IF_ERROR(co_await PreparePageRead(node, file, offset, size));
+  for (int read_count = 0; read_count < kMaxPageReadCount; ++read_count) {
+    CO_ASSIGN_OR_RETURN(BytesList data, co_await client_.Read(file, offset, size));
+    const uint64_t end_offset = offset + GetTotalSize(data);
+    if (end_offset < offset + size && !co_await PrepareShortPageRead(node, file, end_offset))
+      continue;
+    PendingZeroings& zeroings = state->sizes.zeroings;
+    CO_ASSIGN_OR_RETURN(const bool has_waited,
+                        co_await zeroings.WaitForThreads(callers_, offset, end_offset));
+    if (has_waited) continue;
+    for (const uint64_t zeroed_offset : zeroings.ListOffsets(offset, end_offset))
+      RecordPadding(node, zeroed_offset);
+    co_return data;
+  }
+  co_return MakeError(ErrorCode::kInterrupted, "the size of inode={} changes too often",
+                      node.inode());
 }
 
 // The kernel lowers the cached size to `end_offset`, which can be beyond the file's end. If it
 // skips that, it serves the page's zeros as content. So the true size must be cached first. A statx
 // stores the size and then blocks on this read's page, in order to drop it.
-Task<bool> KernelSizes::PrepareShortPageRead(KernelNode node, FileHandle file, uint64_t end_offset,
-                                             std::string path) {
-  OpenNode& state = AcquireNode(node);
-  const absl::Cleanup release_node = [&] { ReleaseNode(node); };
+Task<bool> KernelSizes::PrepareShortPageRead(KernelNode node, FileHandle file,
+                                             uint64_t end_offset) {
+  OpenNode& state = open_nodes_.at(node.id);
   bool is_end_current = true;
   if (MayExceedSize(node, end_offset)) {
     ++state.held_read_count;
-    co_await RefreshSize(node, std::move(path), kPageReadRefreshTimeout);
+    co_await RefreshSize(node, /*path=*/"", kPageReadRefreshTimeout);
     --state.held_read_count;
     const auto attributes = co_await client_.GetOpenFileAttributes(file);
     is_end_current = !attributes || attributes->size() <= end_offset;
@@ -133,16 +156,20 @@ Task<bool> KernelSizes::PrepareShortPageRead(KernelNode node, FileHandle file, u
 void KernelSizes::RecordWrite(KernelNode node, uint64_t end_offset) {
   OpenNode& state = open_nodes_.at(node.id);
   state.sizes.last = std::max(state.sizes.last, end_offset);
+  state.sizes.RecordSentSize(end_offset);
   RecordMinSize(node, end_offset);
 }
 
 void KernelSizes::RecordTruncation(KernelNode node, uint64_t size) {
-  OpenNode& state = AcquireNode(node);
-  if (!state.HasPendingNotification()) state.sizes.possible = {};
+  const NodeReference state = AcquireNode(node);
+  if (!state->HasPendingNotification()) {
+    state->sizes.possible = {};
+    state->sizes.max_sent = size;
+  }
   RecordMinSize(node, size);
-  state.padding_offsets.erase(state.padding_offsets.lower_bound(size), state.padding_offsets.end());
-  if (state.has_read_pages) RecordPadding(node, size);
-  ReleaseNode(node);
+  auto& offsets = state->padding_offsets;
+  offsets.erase(offsets.lower_bound(size), offsets.end());
+  if (state->has_read_pages) RecordPadding(node, size);
 }
 
 bool KernelSizes::IsBelowCachedSize(KernelNode node, uint64_t offset) const {
@@ -160,24 +187,22 @@ bool KernelSizes::MayCacheWriteEnd(KernelNode node, uint64_t end_offset) const {
 }
 
 Task<Result<uint64_t>> KernelSizes::RaiseBeyondOffset(KernelNode node, uint64_t offset) {
-  OpenNode& state = AcquireNode(node);  // A killed caller's file may be closed meanwhile.
-  const absl::Cleanup release_node = [&] { ReleaseNode(node); };
+  const NodeReference state = AcquireNode(node);  // A killed caller's file may be closed meanwhile.
   CO_ASSIGN_OR_RETURN(const pb::Attributes attributes,
                       co_await client_.GetAttributes(node.inode()));
   if (attributes.size() <= offset) {
-    if (state.inflated_size == offset) {
+    if (state->inflated_size == offset) {
       co_return MakeError(ErrorCode::kStale, "the cached size={} of inode={} exceeds its size={}",
                           offset, node.inode(), attributes.size());
     }
-    state.inflated_size = offset + 1;
+    state->inflated_size = offset + 1;
   }
   co_return co_await EnforceMinSize(node, std::max(attributes.size(), offset + 1),
                                     /*should_drop_pages=*/true);
 }
 
 Task<uint64_t> KernelSizes::RaiseToFileSize(KernelNode node) {
-  AcquireNode(node);
-  const absl::Cleanup release_node = [&] { ReleaseNode(node); };
+  const NodeReference reference = AcquireNode(node);
   const auto attributes = co_await client_.GetAttributes(node.inode());
   if (!attributes) co_return 0;
   co_return co_await EnforceMinSize(node, attributes->size(), /*should_drop_pages=*/true);
@@ -194,12 +219,12 @@ void KernelSizes::RecordMinSize(KernelNode node, uint64_t min_size) {
 }
 
 // During a truncation, Linux 7.3 limits the size that stat returns to the cached one.
-Task<> KernelSizes::PrepareAttributesReply(KernelNode node, uint64_t size) {
+Task<> KernelSizes::PrepareAttributesReply(CallingThread& request, KernelNode node, uint64_t size) {
   if (const OpenNode* state = FindNode(node); state != nullptr && state->is_size_frozen) {
     co_await FollowGrowth(node, size, /*should_drop_pages=*/true);
   }
   co_await DropPaddedPages(node, size);
-  RecordSize(node, size);
+  RecordSize(request, node, size);
 }
 
 // stat returns the size in the reply even if the kernel does not cache it.
@@ -208,8 +233,7 @@ Task<> KernelSizes::PrepareStatReply(KernelNode node, uint64_t size) {
   if (state == nullptr || !state->sizes.possible.HasValueBelow(size)) co_return;
   if (size > state->ensured_size) StartRaise(node, size, /*should_drop_pages=*/true);
   if (!state->HasPendingNotification()) co_return;
-  AcquireNode(node);
-  const absl::Cleanup release_node = [&] { ReleaseNode(node); };
+  const NodeReference reference = AcquireNode(node);
   co_await WaitForChangingThread(node);
   // A notification can block on the page of a read that waits for this reply.
   if (state->held_read_count == 0) co_await WaitForNotifications(node, kNotificationTimeout);
@@ -226,7 +250,8 @@ Task<> KernelSizes::PrepareSeekReply(KernelNode node, uint64_t size) {
 
 void KernelSizes::RecordSeekingThread(KernelNode node, pid_t thread_id) {
   if (OpenNode* state = FindNode(node))
-    state->seek_reply = std::make_shared<ChangeReply>(thread_id, /*holds_inode_lock=*/true);
+    state->seek_reply =
+        std::make_shared<ChangeReply>(callers_.inspector, thread_id, /*holds_inode_lock=*/true);
 }
 
 // The thread reads the cached size after it has dropped the pages of an outdated one.
@@ -244,10 +269,19 @@ bool KernelSizes::MayExceedSize(KernelNode node, uint64_t size) {
 }
 
 Task<> KernelSizes::RefreshSize(KernelNode node, std::string path, Duration timeout) {
-  AttributeRefresher::Target target{
-      .node = node, .thread_ids = ListOpeningThreads(node), .path = std::move(path)};
-  co_await RunUntil(refresher_.RefreshAttributes(std::move(target), nullptr),
+  co_await RunUntil(kernel_.RefreshSize(node, ListOpeningThreads(node), std::move(path)),
                     runtime_.Sleep(timeout));
+}
+
+uint64_t KernelSizes::BeginLowering(KernelNode node) {
+  const NodeReference state = AcquireNode(node);
+  state->sizes.recent_max_sent = 0;
+  return state->sizes.lowering_id = ++lowering_count_;
+}
+
+void KernelSizes::ConfirmLowering(KernelNode node, uint64_t lowering_id) {
+  const NodeReference state = AcquireNode(node);
+  if (state->sizes.lowering_id == lowering_id) state->sizes.max_sent = state->sizes.recent_max_sent;
 }
 
 std::vector<pid_t> KernelSizes::ListOpeningThreads(KernelNode node) {
@@ -265,11 +299,13 @@ Task<Status> KernelSizes::PrepareCopyReply(KernelNode node) { return FollowCurre
 Task<Status> KernelSizes::PreparePageRead(KernelNode node, FileHandle file, uint64_t offset,
                                           uint64_t length) {
   OpenNode* state = FindNode(node);
-  if (state == nullptr) co_return {};
   state->has_read_pages = true;
   auto& offsets = state->padding_offsets;  // The kernel reads only pages that it lacks.
   offsets.erase(offsets.lower_bound(offset), offsets.lower_bound(offset + length));
-  if (state->sizes.last <= offset || state->sizes.last > offset + length) {
+  const uint64_t last_size = state->sizes.last;
+  // A raise would make this read fail if a thread waits to zero its page.
+  if (last_size <= offset || last_size > offset + length ||
+      !state->sizes.zeroings.ListOffsets(last_size, last_size + 1).empty()) {
     co_return {};
   }
   CO_ASSIGN_OR_RETURN(const pb::Attributes attributes,
@@ -290,10 +326,9 @@ bool KernelSizes::HasReportedSize(KernelNode node, uint64_t size) {
 }
 
 Task<> KernelSizes::WaitForChangingThread(KernelNode node, ChangeReply::Stage stage) {
-  OpenNode& state = AcquireNode(node);
-  const absl::Cleanup release_node = [&] { ReleaseNode(node); };
-  co_await state.delayed_replies.WaitForEnd(0, state.operation_count);
-  if (const std::shared_ptr<ChangeReply> reply = state.sizes.change_reply)
+  const NodeReference state = AcquireNode(node);
+  co_await state->delayed_replies.WaitForEnd(0, state->operation_count);
+  if (const std::shared_ptr<ChangeReply> reply = state->sizes.change_reply)
     co_await reply->WaitForStage(runtime_, stage, [&] { StartLockProbe(node, reply); });
 }
 
@@ -301,7 +336,7 @@ void KernelSizes::StartLockProbe(KernelNode node, const std::shared_ptr<ChangeRe
   if (!reply->TryBeginProbe()) return;
   notifications_.Spawn([this, node, reply]() -> Task<> {
     const std::vector<pid_t> thread_ids = ListOpeningThreads(node);  // Only of a regular file.
-    if (!thread_ids.empty() && co_await refresher_.ProbeInodeLock(node, thread_ids)) {
+    if (!thread_ids.empty() && co_await kernel_.ProbeInodeLock(node, thread_ids)) {
       reply->RecordLockAcquisition();
     } else {
       reply->RecordProbeFailure();
@@ -315,8 +350,7 @@ Task<> KernelSizes::EnsureSize(KernelNode node, uint64_t size) {
   LimitDelayedRaises(*state, size);
   if (state->sizes.possible.HasValueBelow(size))
     StartRaise(node, size, /*should_drop_pages=*/false);
-  AcquireNode(node);
-  const absl::Cleanup release_node = [&] { ReleaseNode(node); };
+  const NodeReference reference = AcquireNode(node);
   co_await state->running_raises.WaitForEnd(0, state->operation_count);
 }
 
@@ -333,22 +367,21 @@ Task<> KernelSizes::FollowGrowth(KernelNode node, uint64_t size, bool should_dro
 
 Task<> KernelSizes::Stop() {
   is_stopped_ = true;
-  co_await refresher_.Stop();
   co_await notifications_.Join();
 }
 
-KernelSizes::OpenNode& KernelSizes::AcquireNode(KernelNode node) {
+KernelSizes::NodeReference KernelSizes::AcquireNode(KernelNode node) {
   table_.InvalidateFile(node.inode());
   OpenNode& state = open_nodes_[node.id];
   if (++state.open_count == 1) state.sizes = closed_nodes_.Find(node.id).value_or(ReportedSizes{});
-  return state;
+  return {&state, {this, node}};
 }
 
 void KernelSizes::ReleaseNode(KernelNode node) {
   const auto entry = open_nodes_.find(node.id);
   if (--entry->second.open_count > 0) return;
   if (closed_nodes_.is_generation_full()) table_.InvalidateAllRows();
-  closed_nodes_.Store(node.id, entry->second.sizes);
+  closed_nodes_.Store(node.id, std::move(entry->second.sizes));
   open_nodes_.erase(entry);
 }
 
@@ -367,7 +400,7 @@ Task<Status> KernelSizes::FollowCurrentSize(KernelNode node) {
 Task<uint64_t> KernelSizes::EnforceMinSize(KernelNode node, uint64_t size, bool should_drop_pages) {
   const OpenNode& state = open_nodes_.at(node.id);
   const uint64_t decrease_count = state.decrease_count;
-  session_.InvalidateAttributes(node);  // Makes the kernel ignore the earlier replies.
+  kernel_.InvalidateAttributes(node);  // Makes the kernel ignore the earlier replies.
   StartRaise(node, size, should_drop_pages);
   const bool is_raised = co_await WaitForNotifications(node, kNotificationTimeout) && !is_stopped_;
   co_return (is_raised && state.decrease_count == decrease_count) ? size : 0;
@@ -386,7 +419,8 @@ void KernelSizes::StartRaise(KernelNode node, uint64_t size, bool should_drop_pa
 
 Task<> KernelSizes::SendRaise(KernelNode node, uint64_t size, bool should_drop_pages,
                               std::shared_ptr<Event> earlier_sent, std::shared_ptr<Event> sent) {
-  OpenNode& state = AcquireNode(node);
+  NodeReference reference = AcquireNode(node);
+  OpenNode& state = *reference;
   const uint64_t decrease_count = state.decrease_count;
   if (should_drop_pages) {
     const auto delayed_size = state.delayed_raises.insert(state.delayed_raises.end(), size);
@@ -396,7 +430,7 @@ Task<> KernelSizes::SendRaise(KernelNode node, uint64_t size, bool should_drop_p
   }
   if (size > 0) co_await RaiseSize(node, size);
   if (state.decrease_count == decrease_count) state.sizes.last = std::max(state.sizes.last, size);
-  ReleaseNode(node);
+  reference.reset();
   if (earlier_sent) co_await earlier_sent->Wait();
   sent->Set();
 }
@@ -405,18 +439,17 @@ Task<> KernelSizes::SendRaise(KernelNode node, uint64_t size, bool should_drop_p
 // may query the next instance, whose requests can wait for `guard`.
 Task<> KernelSizes::RaiseToEvictedSize(KernelNode node, std::shared_ptr<void> guard) {
   const absl::Cleanup release_guard = [&] { guard.reset(); };
-  OpenNode& state = AcquireNode(node);
-  const absl::Cleanup release_node = [&] { ReleaseNode(node); };
+  const NodeReference state = AcquireNode(node);
   co_await DropAllPages(node);
   co_await WaitForSeekingThread(node);
   if (!NeedsEvictedSize(node)) co_return;
-  state.padding_offsets.clear();
+  state->padding_offsets.clear();
   co_await RaiseSize(node, kEvictedSize);
 }
 
 Task<> KernelSizes::DropAllPages(KernelNode node) {
   const Semaphore::Permit permit = co_await open_nodes_.at(node.id).drop_mutex.Acquire();
-  co_await drop_workers_.RunOnWorker([this, node] { session_.InvalidatePages(node); });
+  co_await kernel_.DropAllPages(node);
 }
 
 // The notification changes the size before it locks a page.
@@ -431,35 +464,35 @@ Task<> KernelSizes::RaiseSize(KernelNode node, uint64_t size) {
 // If the reply changed the size, the kernel would later zero the last page after it, even if that
 // page has meanwhile been read with newer bytes.
 Task<> KernelSizes::PrepareChangeReply(KernelNode node, uint64_t size) {
-  OpenNode& state = AcquireNode(node);
-  const absl::Cleanup release_node = [&] { ReleaseNode(node); };
-  const bool may_get_pages = state.has_read_pages || state.writer_count > 0;
-  if (!may_get_pages || !state.sizes.possible.HasValueBelow(size)) co_return;
-  const PendingOperations::Guard reply = state.delayed_replies.Begin(++state.operation_count);
-  state.sizes.possible.Add(size);
+  const NodeReference state = AcquireNode(node);
+  const bool may_get_pages = state->has_read_pages || state->writer_count > 0;
+  if (!may_get_pages || !state->sizes.possible.HasValueBelow(size)) co_return;
+  const PendingOperations::Guard reply = state->delayed_replies.Begin(++state->operation_count);
+  state->sizes.possible.Add(size);
   co_await DropPaddedPagesAndRaise(node, size);
 }
 
 Task<> KernelSizes::DropPaddedPagesAndRaise(KernelNode node, uint64_t size) {
+  OpenNode& state = open_nodes_.at(node.id);
+  state.raised_size = std::max(state.raised_size, size);
+  const uint64_t decrease_count = state.decrease_count;
   co_await DropPaddedPages(node, size);
-  co_await RunUntilBlocked([this, node, size] { session_.RaiseSize(node, size); },
-                           kMinThreadPollInterval);
+  state.sizes.RecordSentSize(size);
+  if (!is_stopped_) co_await kernel_.RaiseSize(node, size);
+  if (state.decrease_count == decrease_count)
+    state.applied_size = std::max(state.applied_size, size);
 }
 
 // A page that stays locked is being read again. PrepareShortPageRead then sees `size`.
 Task<> KernelSizes::DropPaddedPages(KernelNode node, uint64_t size) {
   if (!HasPaddingBelow(node, size)) co_return;
-  OpenNode& state = AcquireNode(node);
-  const absl::Cleanup release_node = [&] { ReleaseNode(node); };
-  state.sizes.possible.Add(size);
+  const NodeReference state = AcquireNode(node);
+  state->sizes.possible.Add(size);
+  state->sizes.zeroings.RecordSize(size);
   while (HasPaddingBelow(node, size)) {
-    const uint64_t offset = *state.padding_offsets.begin();
-    const auto drop_page = [this, node, offset] {
-      session_.InvalidatePages(node, offset, /*length=*/1);
-    };
-    co_await RunUntil(RunUntilBlocked(drop_page, kMinPageReadLockDuration),
-                      runtime_.Sleep(kWorkerDeadlockTimeout));
-    state.padding_offsets.erase(offset);
+    const uint64_t offset = *state->padding_offsets.begin();
+    co_await RunUntil(kernel_.DropPage(node, offset), runtime_.Sleep(kWorkerDeadlockTimeout));
+    state->padding_offsets.erase(offset);
   }
 }
 
@@ -474,23 +507,6 @@ void KernelSizes::RecordPadding(KernelNode node, uint64_t offset) {
   if (state != nullptr && offset % getpagesize() != 0) state->padding_offsets.insert(offset);
 }
 
-Task<> KernelSizes::RunUntilBlocked(std::function<void()> notify_kernel, Duration poll_interval) {
-  if (is_stopped_) co_return;
-  const auto worker_id = std::make_shared<std::atomic<pid_t>>(0);
-  const auto ended = std::make_shared<Event>();
-  notifications_.Spawn([=, this]() -> Task<> {
-    co_await raise_workers_.RunOnWorker([notify_kernel, worker_id] {
-      *worker_id = gettid();
-      notify_kernel();
-    });
-    ended->Set();
-  });
-  while (!co_await RunUntil(ended->Wait(), runtime_.Sleep(poll_interval))) {
-    if (IsBlockedOnPage(*worker_id)) break;
-    poll_interval = std::min(2 * poll_interval, kMaxThreadPollInterval);
-  }
-}
-
 void KernelSizes::LimitDelayedRaises(OpenNode& state, uint64_t max_size) {
   for (uint64_t& size : state.delayed_raises) {
     if (size <= max_size) continue;
@@ -501,10 +517,9 @@ void KernelSizes::LimitDelayedRaises(OpenNode& state, uint64_t max_size) {
 }
 
 Task<> KernelSizes::WaitForRunningRaises(KernelNode node, Duration timeout) {
-  OpenNode& state = AcquireNode(node);
-  const absl::Cleanup release_node = [&] { ReleaseNode(node); };
-  if (state.HasPendingNotification())
-    co_await RunUntil(state.running_raises.WaitForEnd(0, state.operation_count),
+  const NodeReference state = AcquireNode(node);
+  if (state->HasPendingNotification())
+    co_await RunUntil(state->running_raises.WaitForEnd(0, state->operation_count),
                       runtime_.Sleep(timeout));
 }
 

@@ -9,14 +9,13 @@
 
 #include "base/generational_map.h"
 #include "client/client.h"
-#include "fuse/cache/attribute_refresher.h"
 #include "fuse/cache/change_reply.h"
+#include "fuse/cache/inode_channel.h"
+#include "fuse/cache/pending_zeroings.h"
 #include "fuse/cache/reply_table.h"
 #include "fuse/cache/size_set.h"
-#include "fuse/session/kernel_session.h"
 #include "protocol/limits.h"
 #include "runtime/pending_operations.h"
-#include "runtime/system/worker_pool.h"
 
 namespace epochfs::fuse {
 
@@ -34,13 +33,11 @@ class KernelSizes {
   // send each read, which then fails. See journal/evicted-descriptor-end-of-file.md.
   static constexpr uint64_t kEvictedSize = kMaxFileSize;
 
-  KernelSizes(SystemRuntime& runtime, Client& client, const KernelSession& session,
-              ReplyTable& table)
-      : runtime_(runtime), client_(client), session_(session), table_(table) {}
+  KernelSizes(CallerContext& callers, Client& client, InodeChannel& kernel, ReplyTable& table)
+      : callers_(callers), client_(client), kernel_(kernel), table_(table) {}
 
   // If so, repeating the last RecordSize has no effect. The end of that invalidates a file's row.
   bool IsIdle(KernelNode node) const { return !open_nodes_.contains(node.id); }
-  AttributeRefresher& refresher() { return refresher_; }
 
   // Call before the reply to an open or a create.
   Task<> PrepareOpenReply(KernelNode node, FileHandle file, uint64_t size, int open_flags,
@@ -69,13 +66,12 @@ class KernelSizes {
   // Call before the reply to a link, or to a setattr that leaves the size unchanged.
   Task<> PrepareChangeReply(KernelNode node, uint64_t size);
 
-  // Call with each reply that makes the kernel replace the cached size. If DropPaddedPages was
-  // needed first, this makes the kernel ignore the reply to a lookup or a getattr.
-  void RecordSize(KernelNode node, uint64_t size);
-  // Call before the reply to a short read into the page cache. `path` is that of GetInodePath.
-  // Returns false if the file has meanwhile grown beyond `end_offset`.
-  Task<bool> PrepareShortPageRead(KernelNode node, FileHandle file, uint64_t end_offset,
-                                  std::string path);
+  // Call directly before each reply that makes the kernel replace the cached size. If
+  // DropPaddedPages was needed first, this makes the kernel ignore the reply to a lookup or a
+  // getattr.
+  void RecordSize(CallingThread& request, KernelNode node, uint64_t size);
+  // Returns the data for a read into the page cache. The reply must follow without a suspension.
+  Task<Result<BytesList>> ReadPages(KernelNode node, FileHandle file, uint64_t offset, size_t size);
   // Call after the kernel has accepted the reply to a write or a copy, or to a truncation.
   void RecordWrite(KernelNode node, uint64_t end_offset);
   void RecordTruncation(KernelNode node, uint64_t size);
@@ -94,7 +90,7 @@ class KernelSizes {
   void RecordMinSize(KernelNode node, uint64_t min_size);
 
   // Call before a reply to getattr or setattr. Includes RecordSize.
-  Task<> PrepareAttributesReply(KernelNode node, uint64_t size);
+  Task<> PrepareAttributesReply(CallingThread& request, KernelNode node, uint64_t size);
   // Call before that for the getattr of stat, after which a program may map or copy `size` bytes.
   Task<> PrepareStatReply(KernelNode node, uint64_t size);
   // Call before it for the getattr of lseek, which then returns the cached size.
@@ -104,14 +100,14 @@ class KernelSizes {
   Task<> WaitForSeekingThread(KernelNode node);
   // Returns whether the cached size may be above the file's `size`.
   bool MayExceedSize(KernelNode node, uint64_t size);
-  // Makes the kernel cache the current size and owner, even if the size is lower. See
-  // AttributeRefresher.
+  // Makes the kernel cache the current size and owner, even if the size is lower. See InodeChannel.
   Task<> RefreshSize(KernelNode node, std::string path, Duration timeout);
+  // Enclose a refresh that directly follows EnsureSize. Call the second only if it has succeeded.
+  uint64_t BeginLowering(KernelNode node);
+  void ConfirmLowering(KernelNode node, uint64_t lowering_id);
   std::vector<pid_t> ListOpeningThreads(KernelNode node);
   // Call before the reply to a copy from the node, so that the next call sees all of the file.
   Task<Status> PrepareCopyReply(KernelNode node);
-  // The same for a read into the page cache. Call it before reading the data.
-  Task<Status> PreparePageRead(KernelNode node, FileHandle file, uint64_t offset, uint64_t length);
   // The same before the reply to a direct read which shows that a byte may be at `last_offset`.
   Task<Status> PrepareReadReply(KernelNode node, uint64_t last_offset);
   // If so, that does nothing for a file of `size`. The end of that invalidates the file's rows.
@@ -125,15 +121,25 @@ class KernelSizes {
   // Raises the cached size if `size` exceeds the last that the kernel was told.
   Task<> FollowGrowth(KernelNode node, uint64_t size, bool should_drop_pages);
 
-  // Call before the session is destroyed, while it still serves requests.
+  // Call before the InodeChannel stops.
   Task<> Stop();
 
  private:
   struct ReportedSizes {
+    void RecordSentSize(uint64_t size) {
+      max_sent = std::max(max_sent, size);
+      recent_max_sent = std::max(recent_max_sent, size);
+      zeroings.RecordSize(size);
+    }
+
     uint64_t last = 0;
     SizeSet possible;
     std::shared_ptr<ChangeReply> change_reply;  // The last one, if it may be pending.
-    bool may_have_evicted_size = false;         // `possible` omits kEvictedSize.
+    PendingZeroings zeroings;
+    uint64_t max_sent = 0;  // An upper bound, without the notifications that have yet to start.
+    uint64_t recent_max_sent = 0;  // Since the start of `lowering_id`.
+    uint64_t lowering_id = 0;
+    bool may_have_evicted_size = false;  // `possible` omits kEvictedSize.
   };
   struct OpenNode {
     // A pending notification can restore its size at any later time, so none may be removed.
@@ -150,6 +156,7 @@ class KernelSizes {
     uint64_t min_size = 0;  // Proven under the inode lock, so it does not depend on closed_nodes_.
     uint64_t raised_size = 0;     // The largest in a notification.
     uint64_t ensured_size = 0;    // That of the last notification, or of a smaller reply since.
+    uint64_t applied_size = 0;    // The same, but only of a notification that has taken effect.
     uint64_t decrease_count = 0;  // Of the replies with a size below raised_size.
     std::optional<uint64_t> inflated_size;  // Beyond the file's size; see RaiseBeyondOffset.
     bool is_size_frozen = false;  // During a truncation, the kernel ignores other replies.
@@ -165,9 +172,21 @@ class KernelSizes {
     absl::btree_set<uint64_t> padding_offsets;
   };
 
-  OpenNode& AcquireNode(KernelNode node);
+  struct NodeReleaser {
+    void operator()(OpenNode* /*state*/) const { sizes->ReleaseNode(node); }
+    KernelSizes* sizes;
+    KernelNode node;
+  };
+  using NodeReference = std::unique_ptr<OpenNode, NodeReleaser>;
+
+  // Makes the node count as open while the result exists.
+  NodeReference AcquireNode(KernelNode node);
   void ReleaseNode(KernelNode node);
   OpenNode* FindNode(KernelNode node);
+  void RecordSize(KernelNode node, uint64_t size);
+  Task<Status> PreparePageRead(KernelNode node, FileHandle file, uint64_t offset, uint64_t length);
+  // Returns false if the file has meanwhile grown beyond `end_offset`.
+  Task<bool> PrepareShortPageRead(KernelNode node, FileHandle file, uint64_t end_offset);
   void StartLockProbe(KernelNode node, const std::shared_ptr<ChangeReply>& reply);
   Task<Status> FollowCurrentSize(KernelNode node);
   // Returns `size` if the cached size is now certainly at least that, and otherwise 0.
@@ -180,22 +199,18 @@ class KernelSizes {
   Task<> RaiseSize(KernelNode node, uint64_t size);
   Task<> DropPaddedPagesAndRaise(KernelNode node, uint64_t size);
   bool HasPaddingBelow(KernelNode node, uint64_t size);
-  // Returns once `notify_kernel` has ended or waits for a page.
-  Task<> RunUntilBlocked(std::function<void()> notify_kernel, Duration poll_interval);
   static void LimitDelayedRaises(OpenNode& state, uint64_t max_size);
   Task<> WaitForRunningRaises(KernelNode node, Duration timeout);
   // Returns false after the timeout.
   Task<bool> WaitForNotifications(KernelNode node, Duration timeout);
 
-  SystemRuntime& runtime_;
+  CallerContext& callers_;
+  Runtime& runtime_ = callers_.runtime;
   Client& client_;
-  const KernelSession& session_;
+  InodeChannel& kernel_;
   ReplyTable& table_;
   bool is_stopped_ = false;
-  AttributeRefresher refresher_{runtime_};
-  // A notification must not queue behind workers whose pages stay locked until it is sent.
-  WorkerPool raise_workers_{runtime_, /*max_thread_count=*/1024};
-  WorkerPool drop_workers_{runtime_, /*max_thread_count=*/1024};
+  uint64_t lowering_count_ = 0;
   absl::node_hash_map<uint64_t, OpenNode> open_nodes_;
   GenerationalMap<uint64_t, ReportedSizes, 14'000> closed_nodes_;
   TaskScope notifications_;

@@ -51,6 +51,8 @@ class CallerInspector {
   // Sets only the supplementary groups, and the ids that root in a user namespace covers.
   virtual Credentials ReadGroupsAndIdMaps(pid_t thread_id) = 0;
   virtual ThreadState ReadState(pid_t thread_id) = 0;
+  // Returns whether the thread waits for the lock or the writeback of a page.
+  virtual bool IsBlockedOnPage(pid_t thread_id) = 0;
   // Returns Duration::max() if it is unknown, as after the thread's exit.
   virtual Duration ReadCpuTime(pid_t thread_id) = 0;
   // Returns whether the thread will exit as soon as its request is answered.
@@ -73,6 +75,10 @@ class CallerInspector {
   // Returns nullopt if not even the thread's mappings can be read.
   virtual std::optional<IoUringQueues> ReadIoUringQueues(pid_t thread_id) = 0;
 
+  bool HasStateOrExited(pid_t thread_id, ThreadState expected_state) {
+    const ThreadState state = ReadState(thread_id);
+    return state == expected_state || state == ThreadState::kExited;
+  }
   // Returns no element if the memory is unreadable.
   template <typename Element>
   std::vector<Element> ReadArray(pid_t thread_id, uint64_t address, size_t element_count) {

@@ -72,12 +72,18 @@ class CallingThread {
   // ReadSystemCallOrUnknown for a lookup, which reads /proc only once.
   Task<SystemCall> ReadLookupCall();
 
+  // For a caller that concludes from /proc that the thread has its reply. No other thread may then
+  // write that later.
+  void RequireImmediateReply() { needs_immediate_reply_ = true; }
+  bool needs_immediate_reply() const { return needs_immediate_reply_; }
+
   // Logs why the call fails, at most once a minute for each mount.
   void LogRefusal(InodeId inode, std::string_view reason) const;
 
  private:
   CallerContext& context_;
   std::shared_ptr<ThreadRecord> thread_;
+  bool needs_immediate_reply_ = false;
   ThreadRecord::RequestTrace previous_trace_ = thread_->BeginRequest(inspector().ReadClock());
   std::optional<SystemCall> lookup_call_;
 };

@@ -150,6 +150,10 @@ class ProcInspector final : public CallerInspector {
     return std::string_view("TtI").contains(state[0]) ? kStopped : kRunning;
   }
 
+  bool IsBlockedOnPage(pid_t thread_id) override {
+    return ReadThreadFile(thread_id, "wchan").starts_with("folio_");
+  }
+
   Duration ReadCpuTime(pid_t thread_id) override {
     const std::string text = ReadThreadFile(thread_id, fmt::format("task/{}/schedstat", thread_id));
     return text.empty() ? Duration::max() : Duration(ParseNumber(text, ""));

@@ -34,7 +34,7 @@ bool SendAttributes(Request& request, KernelNode node, const pb::Attributes& att
 
 Task<bool> ReplyWithAttributes(Request& request, KernelNode node,
                                const pb::Attributes& attributes) {
-  co_await request.mount().kernel_sizes.PrepareAttributesReply(node, attributes.size());
+  co_await request.mount().kernel_sizes.PrepareAttributesReply(request, node, attributes.size());
   co_return SendAttributes(request, node, attributes);
 }
 
@@ -42,7 +42,7 @@ Task<bool> ReplyWithAttributes(Request& request, KernelNode node,
 Task<Status> ReplyToGetattr(Request& request, KernelNode node, const pb::Attributes& attributes,
                             std::optional<FileHandle> seeking_file) {
   KernelSizes& kernel_sizes = request.mount().kernel_sizes;
-  co_await kernel_sizes.PrepareAttributesReply(node, attributes.size());
+  co_await kernel_sizes.PrepareAttributesReply(request, node, attributes.size());
   if (seeking_file) {
     CO_RETURN_IF_ERROR(request.client().GetInodeId(*seeking_file));
     kernel_sizes.RecordSeekingThread(node, request.thread_id());
@@ -119,8 +119,7 @@ Task<> PrepareSeekReply(Request& request, KernelNode node, uint64_t size) {
         fmt::format("/proc/{}/fd/{}", request.thread_id(), static_cast<int>(call->arguments[0])),
         kWorkerDeadlockTimeout);
   } else if (call && !call->has_number()) {
-    co_await kernel_sizes.RefreshSize(node, GetInodePath(request.mount().mount_point, node),
-                                      kRootLockTimeout);
+    co_await kernel_sizes.RefreshSize(node, /*path=*/"", kRootLockTimeout);
   }
 }
 

@@ -19,7 +19,8 @@ Status ReplyWithDirectory(Request& request, KernelNode parent, const std::string
     for (const auto& [old_parent, old_name] :
          nodes.FindOutdatedLocations(directory, parent.inode(), name)) {
       nodes.RemoveLocation({old_parent, old_name});
-      mount.entry_invalidator.StartInvalidation(old_parent, old_name);
+      mount.entry_invalidations.StartCall(
+          std::bind_front(&KernelSession::InvalidateEntry, &mount.session, old_parent, old_name));
     }
   }
   if (!request.is_mutation()) {
@@ -50,7 +51,7 @@ fuse_entry_param MakeFileEntry(MountState& mount, KernelNode parent, const std::
 }
 
 void SendFileEntry(Request& request, const fuse_entry_param& entry) {
-  request.mount().kernel_sizes.RecordSize(entry.ino, entry.attr.st_size);
+  request.mount().kernel_sizes.RecordSize(request, entry.ino, entry.attr.st_size);
   request.Reply(fuse_reply_entry, &entry);
 }
 

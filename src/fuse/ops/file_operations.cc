@@ -18,8 +18,6 @@ namespace {
 constexpr int kExecOpenFlag = 0x20;
 constexpr Duration kCreateConflictTimeout = 2s;
 constexpr Duration kCreateRetryInterval = 1ms;
-// Bounds the repeated reads of a page at the end of a file that keeps growing.
-constexpr int kMaxShortPageReadCount = 64;
 
 void RecordClose(MountState& mount, KernelNode node, FileHandle file, int flags) {
   RecallReads(mount, file);
@@ -160,7 +158,7 @@ Task<Status> CreateFile(Request& request, KernelNode parent, std::string name, m
   CO_ASSIGN_OR_RETURN(const OpenedFile file,
                       co_await CreateOrOpenFile(request, parent.inode(), name, mode, flags));
   const fuse_entry_param entry = MakeFileEntry(request.mount(), parent, name, file.attributes);
-  request.mount().kernel_sizes.RecordSize(entry.ino, file.attributes.size());
+  request.mount().kernel_sizes.RecordSize(request, entry.ino, file.attributes.size());
   request.mount().kernel_sizes.RecordChangingThread(entry.ino, request.thread_id(),
                                                     /*holds_inode_lock=*/false);
   co_return co_await ReplyWithFile(request, entry.ino, file, flags, &entry);
@@ -186,28 +184,14 @@ Task<Status> ReleaseFile(Request& request, KernelNode node, fuse_file_info* file
   co_return {};
 }
 
-Task<Result<BytesList>> ReadVisibleData(MountState& mount, KernelNode node, FileHandle file,
-                                        uint64_t offset, size_t size) {
-  CO_RETURN_IF_ERROR(co_await mount.kernel_sizes.PreparePageRead(node, file, offset, size));
-  for (int read_count = 1;; ++read_count) {
-    CO_ASSIGN_OR_RETURN(BytesList data, co_await mount.client.Read(file, offset, size));
-    if (GetTotalSize(data) == size ||
-        co_await mount.kernel_sizes.PrepareShortPageRead(node, file, offset + GetTotalSize(data),
-                                                         GetInodePath(mount.mount_point, node)) ||
-        read_count >= kMaxShortPageReadCount) {
-      co_return data;
-    }
-  }
-}
-
 Task<Status> ReadIntoPageCache(Request& request, KernelNode node, FileHandle file, uint64_t offset,
                                size_t size) {
   MountState& mount = request.mount();
-  CO_ASSIGN_OR_RETURN(
-      const BytesList data,
-      co_await mount.page_cache.ReadVisiblePages(
-          file, offset, size, [&] { return ReadVisibleData(mount, node, file, offset, size); },
-          [&] { return request.is_answered(); }));
+  CO_ASSIGN_OR_RETURN(const BytesList data,
+                      co_await mount.page_cache.ReadVisiblePages(
+                          file, offset, size,
+                          [&] { return mount.kernel_sizes.ReadPages(node, file, offset, size); },
+                          [&] { return request.is_answered(); }));
   mount.kernel_sizes.RecordPadding(node, offset + GetTotalSize(data));
   ReplyWithData(request, data, /*allows_threaded_reply=*/false);
   co_return {};

@@ -6,12 +6,12 @@
 
 #include "client/client.h"
 #include "fuse/cache/attributes.h"
+#include "fuse/cache/inode_updater.h"
 #include "fuse/cache/kernel_acls.h"
 #include "fuse/cache/kernel_cache_updater.h"
 #include "fuse/cache/kernel_link_counts.h"
 #include "fuse/cache/kernel_sizes.h"
 #include "fuse/cache/table_responder.h"
-#include "fuse/caller/caller.h"
 #include "fuse/caller/calling_thread.h"
 #include "fuse/caller/credential_cache.h"
 #include "fuse/caller/io_uring_tracker.h"
@@ -22,7 +22,6 @@
 #include "fuse/names/directory_mover.h"
 #include "fuse/names/directory_nodes.h"
 #include "fuse/names/directory_timeouts.h"
-#include "fuse/names/entry_invalidator.h"
 #include "fuse/names/file_nodes.h"
 #include "fuse/names/rename_barrier.h"
 #include "fuse/names/snapshot_nodes.h"
@@ -92,13 +91,15 @@ struct MountState {
   DirectoryNodes directory_nodes{&reply_table};
   FileNodes file_nodes;
   SnapshotNodes snapshot_nodes;
-  EntryInvalidator entry_invalidator{runtime, session};
+  // They remove outdated entries, so that the kernel forgets their nodes.
+  BlockingCalls entry_invalidations{runtime, /*max_thread_count=*/2};
   RenameBarrier rename_barrier{callers, [this] { return session.HasQueuedRequests(); },
                                [this](KernelNode directory) { HoldWalks(*this, directory); }};
   CreateBarrier create_barrier{callers, rename_barrier};
   SplitReads split_reads;
   SplitWrites split_writes{SplitWrites::ReadMaxRequestPageCount()};
-  KernelSizes kernel_sizes{runtime, client, session, reply_table};
+  InodeUpdater inode_updater{runtime, session};
+  KernelSizes kernel_sizes{callers, client, inode_updater, reply_table};
   IoUringTracker io_uring_tracker;
   PageLeaseTable page_leases;
   DirectoryTimeouts directory_timeouts{
@@ -122,7 +123,9 @@ struct MountState {
                          return kernel_sizes.FollowGrowth(node, size, /*should_drop_pages=*/true);
                        }};
   KernelCacheUpdater kernel_cache_updater{*this};
-  KernelLinkCounts kernel_link_counts{*this};
+  KernelLinkCounts kernel_link_counts{
+      callers, client, reported_attributes, reply_table,
+      std::bind_front(&InodeUpdater::RaiseLinkCount, &inode_updater)};
   DirectoryMover directory_mover{
       runtime, client, directory_nodes,
       std::bind_front(WalkPathOnWorker, WorkerReference(&path_walkers), std::cref(mount_point))};

@@ -115,7 +115,7 @@ Task<Status> LookUpName(Request& request, KernelNode parent, std::string name) {
   if (file.id == 0) co_return ReplyWithEntry(request, parent, name, attributes);
   fuse_entry_param entry = MakeFileEntry(mount, parent, name, *attributes);
   entry.ino = file.id;
-  mount.kernel_sizes.RecordSize(file, attributes->size());
+  mount.kernel_sizes.RecordSize(request, file, attributes->size());
   if (PublishAttributes(mount, file, *attributes)) PublishEntry(mount, parent, name, file);
   request.Reply(fuse_reply_entry, &entry);
   co_return {};

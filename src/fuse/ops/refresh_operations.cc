@@ -1,4 +1,4 @@
-// Answers the requests of the mount's own threads; see AttributeRefresher.
+// Answers the requests of the mount's own threads; see InodeUpdater.
 #include <absl/strings/numbers.h>
 #include <absl/strings/strip.h>
 
@@ -9,7 +9,7 @@ namespace epochfs::fuse {
 namespace {
 
 Task<Result<pb::Attributes>> GetRefreshedAttributes(Request& request, InodeId inode) {
-  auto attributes = request.mount().kernel_sizes.refresher().FindReply(request.thread_id(), inode);
+  auto attributes = request.mount().inode_updater.FindReply(request.thread_id(), inode);
   if (attributes) co_return *std::move(attributes);
   co_return co_await request.client().GetAttributes(inode);
 }
@@ -18,7 +18,7 @@ Task<Status> ReplyToRefresh(Request& request, KernelNode node) {
   CO_ASSIGN_OR_RETURN(auto attributes, co_await GetRefreshedAttributes(request, node.inode()));
   co_await request.mount().kernel_sizes.DropPaddedPages(node, attributes.size());
   request.mount().kernel_link_counts.TryPrepareReply(request.thread_id(), attributes);
-  request.mount().kernel_sizes.RecordSize(node, attributes.size());
+  request.mount().kernel_sizes.RecordSize(request, node, attributes.size());
   request.mount().reported_attributes.Record(attributes);
   const struct stat values = ToStat(attributes);
   request.Reply(fuse_reply_attr, &values, /*attr_timeout=*/0.0);
@@ -42,7 +42,7 @@ void StartHandler(fuse_req_t handle, Task<Status> (*handler)(Request&, KernelNod
 bool InterceptLookup(fuse_req_t handle, fuse_ino_t /*parent*/, absl::string_view name) {
   uint64_t node_id = 0;
   if (!absl::ConsumePrefix(&name, kInodePathPrefix) || !absl::SimpleAtoi(name, &node_id) ||
-      ReadProcessId(fuse_req_ctx(handle)->pid) != getpid()) {
+      GetProcInspector().ReadProcessId(fuse_req_ctx(handle)->pid) != getpid()) {
     return false;
   }
   StartHandler(handle, LookUpInodePath, node_id);
@@ -51,8 +51,7 @@ bool InterceptLookup(fuse_req_t handle, fuse_ino_t /*parent*/, absl::string_view
 
 bool InterceptGetattr(fuse_req_t handle, KernelNode node, fuse_file_info* /*file_info*/) {
   MountState& mount = GetMountState(handle);
-  if (!mount.kernel_sizes.refresher().FindReply(fuse_req_ctx(handle)->pid, node.inode()))
-    return false;
+  if (!mount.inode_updater.FindReply(fuse_req_ctx(handle)->pid, node.inode())) return false;
   StartHandler(handle, ReplyToRefresh, node);
   return true;
 }

@@ -51,7 +51,7 @@ class Request final : public CallingThread {
   bool Reply(Function function, Arguments... arguments) {
     if (handle_ == nullptr) return false;
     UpdateTableCaller(mount_, thread(), caller_);
-    if (threaded_reply_data_ && mount_.session.ShouldThreadReplies())
+    if (threaded_reply_data_ && !needs_immediate_reply() && mount_.session.ShouldThreadReplies())
       mount_.session.AllowThreadedNextReply(*std::move(threaded_reply_data_));
     return function(std::exchange(handle_, nullptr), arguments...) == 0;
   }

@@ -9,7 +9,7 @@
 
 #include "base/text_file.h"
 #include "fuse/caller/call_buffers.h"
-#include "fuse/caller/caller.h"
+#include "fuse/caller/caller_inspector.h"
 #include "fuse/caller/process_mappings.h"
 
 namespace epochfs::fuse {
@@ -24,13 +24,15 @@ constexpr int kMaxPollCount = 30'000;  // Outlasts the caller's timeout.
 std::vector<std::pair<pid_t, SystemCall>> ReadBlockedCalls(const std::vector<pid_t>& thread_ids) {
   std::vector<std::pair<pid_t, SystemCall>> calls;
   absl::flat_hash_map<pid_t, Duration> start_cpu_times;
-  for (const pid_t thread_id : thread_ids) start_cpu_times[thread_id] = ReadCpuTime(thread_id);
+  for (const pid_t thread_id : thread_ids)
+    start_cpu_times[thread_id] = GetProcInspector().ReadCpuTime(thread_id);
   for (int poll_count = 0; poll_count < kMaxPollCount && !start_cpu_times.empty(); ++poll_count) {
     if (poll_count > 0) std::this_thread::sleep_for(kThreadPollInterval);
     absl::erase_if(start_cpu_times, [&](const auto& entry) {
       const auto [thread_id, start_cpu_time] = entry;
       const auto call = GetProcInspector().ReadSystemCall(thread_id, InodeId{});
-      if (!call) return ReadCpuTime(thread_id) - start_cpu_time > kMaxReadCpuTime;
+      if (!call)
+        return GetProcInspector().ReadCpuTime(thread_id) - start_cpu_time > kMaxReadCpuTime;
       calls.emplace_back(thread_id, *call);
       return true;
     });

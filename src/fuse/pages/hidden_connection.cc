@@ -5,8 +5,6 @@
 #include <sys/mount.h>
 #include <unistd.h>
 
-#include <atomic>
-
 #include "base/text_file.h"
 #include "fuse/ops/mount_state.h"
 #include "fuse/pages/cached_pages.h"
@@ -101,7 +99,7 @@ class HiddenConnection::Inode final : public HiddenInode {
     MarkAsUsed();
     CO_ASSIGN_OR_RETURN(const auto file, co_await connection_.OpenInode(node_id(), kEndOfFileFlag));
     const KernelSession& session = connection_.session_;
-    co_await connection_.RunCall([&session, file, node = node_id()] {
+    co_await connection_.calls_.RunCall([&session, file, node = node_id()] {
       LowerSize(session, node, file->get(), GetSmallFileLimit());
     });
     co_return std::shared_ptr<void>(
@@ -114,11 +112,11 @@ class HiddenConnection::Inode final : public HiddenInode {
     return connection_.DropPages(connection_.session_, node_id(), std::move(pages));
   }
   Task<> WaitForInodeLock() override {
-    return connection_.RunCall(
+    return connection_.calls_.RunCall(
         [&session = connection_.session_, node = node_id()] { session.WaitForInodeLock(node); });
   }
   Task<> ReceiveQueuedRequests() override {
-    if (connection_.is_stopped_ || !connection_.session_.QueueBarrier(node_id())) co_return;
+    if (connection_.calls_.is_stopped() || !connection_.session_.QueueBarrier(node_id())) co_return;
     const uint64_t barrier_count = ++connection_.queued_barrier_count_;
     while (connection_.received_barrier_count_ < barrier_count)
       co_await connection_.barrier_received_.Wait();
@@ -138,43 +136,37 @@ class HiddenConnection::Inode final : public HiddenInode {
   }
   Task<> StartWriteback(PageSet pages) override {
     if (!file_) co_return;
-    co_await connection_.RunCall([file = file_, pages] { StartPageWriteback(file->get(), pages); });
+    co_await connection_.calls_.RunCall(
+        [file = file_, pages] { StartPageWriteback(file->get(), pages); });
   }
   // On Linux 6.12, only fdatasync waits for the requests that carry the copies of the pages.
   Task<> WriteBackStores(PageRange range) override {
     if (!file_) co_return;
     if (connection_.writes_back_copies_) {
-      co_await connection_.RunCall([file = file_] { fdatasync(file->get()); });
+      co_await connection_.calls_.RunCall([file = file_] { fdatasync(file->get()); });
     } else if (MayHaveUnwrittenPages(file_->get(), range)) {
-      co_await connection_.RunCall([file = file_, range] { WriteBackPages(file->get(), range); });
+      co_await connection_.calls_.RunCall(
+          [file = file_, range] { WriteBackPages(file->get(), range); });
     }
   }
   // If a page was dropped meanwhile, a new one at its offset can stay locked until the caller goes
   // on. So a worker that waits for a page is abandoned.
   Task<References> ReferencePages(uint64_t offset, size_t length) override {
-    struct Job {
-      std::atomic<pid_t> thread_id = 0;  // While it runs.
-      References references;
-    };
     if (!file_) co_return {};
     Runtime& runtime = connection_.runtime_;
     const TimePoint deadline = runtime.GetDeadline(kReferenceTimeout);
-    const auto job = std::make_shared<Job>();
-    const auto ended = connection_.StartCall(connection_.reference_workers_, [=, file = file_] {
-      job->thread_id = gettid();
-      job->references = ReferenceCachedPages(file->get(), offset, length);
-      job->thread_id = 0;
-    });
-    while (!co_await RunUntil(ended->Wait(), runtime.Sleep(kWorkerCheckInterval))) {
+    const auto references = std::make_shared<References>();
+    const auto call = connection_.reference_calls_.StartCall(
+        [=, file = file_] { *references = ReferenceCachedPages(file->get(), offset, length); });
+    while (!co_await RunUntil(call->ended.Wait(), runtime.Sleep(kWorkerCheckInterval))) {
       if (runtime.GetTime() > deadline) co_return {};
-      if (IsWaitingForPage(job->thread_id) && job->thread_id != 0) co_return {};
+      if (IsWaitingForPage(call->thread_id) && call->thread_id != 0) co_return {};
     }
-    co_return std::move(job->references);
+    co_return std::move(*references);
   }
   void StartDiscardOfUnusedPages(PageRange range) override {
     if (!file_) return;
-    connection_.StartCall(connection_.workers_,
-                          [file = file_, range] { DiscardUnusedPages(file->get(), range); });
+    connection_.calls_.StartCall([file = file_, range] { DiscardUnusedPages(file->get(), range); });
   }
 
  private:
@@ -212,8 +204,8 @@ std::string HiddenConnection::GetRootPath() const {
 }
 
 Task<> HiddenConnection::Stop() {
-  is_stopped_ = true;
-  co_await calls_.Join();
+  co_await calls_.Stop();
+  co_await reference_calls_.Stop();
 }
 
 Task<Result<std::shared_ptr<HiddenInode>>> HiddenConnection::CreateHiddenInode() {
@@ -243,7 +235,7 @@ Task<Result<std::shared_ptr<FileDescriptor>>> HiddenConnection::OpenInode(uint64
                                                                           int flags) {
   const auto file = std::make_shared<FileDescriptor>();
   const auto error_number = std::make_shared<int>(EIO);
-  co_await RunCall([=, root = root_.get()] {
+  co_await calls_.RunCall([=, root = root_.get()] {
     *file =
         FileDescriptor(openat(root, std::to_string(node_id).c_str(), O_RDONLY | O_CLOEXEC | flags));
     *error_number = errno;
@@ -258,32 +250,17 @@ void HiddenConnection::ReleaseInode(InodeIds ids, bool is_reusable) {
     unused_inodes_.push_back(ids);
     return;
   }
-  StartCall(workers_, [this, ids] {
+  calls_.StartCall([this, ids] {
     visible_session_.CloseBackingFile(ids.backing_id);
     session_.InvalidateEntry(FUSE_ROOT_ID, std::to_string(ids.node_id));  // Frees its pages.
   });
 }
 
 Task<> HiddenConnection::DropPages(const KernelSession& session, KernelNode node, PageSet pages) {
-  return RunCall([&session, node, pages = std::move(pages)] {
+  return calls_.RunCall([&session, node, pages = std::move(pages)] {
     for (const PageRange& range : pages)
       session.InvalidatePages(node, range.lower(), boost::icl::length(range));
   });
-}
-
-std::shared_ptr<Event> HiddenConnection::StartCall(WorkerPool& workers,
-                                                   std::move_only_function<void()> call) {
-  auto ended = std::make_shared<Event>();
-  calls_.Spawn([this, &workers, call = std::move(call), ended]() mutable -> Task<> {
-    if (!is_stopped_) co_await workers.RunOnWorker(std::move(call));
-    ended->Set();
-  });
-  return ended;
-}
-
-Task<> HiddenConnection::RunCall(std::move_only_function<void()> call) {
-  const std::shared_ptr<Event> ended = StartCall(workers_, std::move(call));
-  co_await ended->Wait();
 }
 
 }  // namespace epochfs::fuse

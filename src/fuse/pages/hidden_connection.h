@@ -6,9 +6,9 @@
 
 #include "base/file_descriptor.h"
 #include "fuse/pages/kernel_channel.h"
+#include "fuse/session/blocking_calls.h"
 #include "fuse/session/kernel_probe.h"
 #include "fuse/session/kernel_session.h"
-#include "runtime/system/worker_pool.h"
 
 namespace epochfs::fuse {
 
@@ -52,15 +52,11 @@ class HiddenConnection final : public KernelChannel {
   Task<Result<std::shared_ptr<FileDescriptor>>> OpenInode(uint64_t node_id, int flags = 0);
   void ReleaseInode(InodeIds ids, bool is_reusable);
   Task<> DropPages(const KernelSession& session, KernelNode node, PageSet pages);
-  // The call continues if its caller is cancelled. It is skipped after Stop.
-  std::shared_ptr<Event> StartCall(WorkerPool& workers, std::move_only_function<void()> call);
-  Task<> RunCall(std::move_only_function<void()> call);
 
   SystemRuntime& runtime_;
   const KernelSession& visible_session_;
   bool writes_back_copies_ = false;
   bool is_passthrough_refused_ = false;
-  bool is_stopped_ = false;
   FileDescriptor root_;  // Is closed after the session, so that its unmount waits for no request.
   RequestDispatcher dispatcher_{runtime_, /*is_contended=*/nullptr};
   KernelSession session_;
@@ -69,11 +65,9 @@ class HiddenConnection final : public KernelChannel {
   uint64_t queued_barrier_count_ = 0;
   uint64_t received_barrier_count_ = 0;
   Condition barrier_received_;
-  // A call must not queue behind workers whose pages stay locked until it has run.
-  WorkerPool workers_{runtime_, /*max_thread_count=*/1024};
+  BlockingCalls calls_{runtime_};
   // Those can all be blocked on writebacks that wait for ReferencePages.
-  WorkerPool reference_workers_{runtime_, /*max_thread_count=*/256};
-  TaskScope calls_;
+  BlockingCalls reference_calls_{runtime_, /*max_thread_count=*/256};
 };
 
 }  // namespace epochfs::fuse

@@ -3,7 +3,7 @@
 #include <sys/syscall.h>
 #include <unistd.h>
 
-#include "fuse/caller/caller.h"
+#include "fuse/caller/caller_inspector.h"
 
 namespace epochfs::fuse {
 namespace {
@@ -15,7 +15,7 @@ bool SignalProcess(const FileDescriptor& process, int signal_number) {
 }  // namespace
 
 void MappingProcesses::RecordPageRead(FileHandle file, pid_t thread_id) {
-  const pid_t process_id = ReadProcessId(thread_id);
+  const pid_t process_id = GetProcInspector().ReadProcessId(thread_id);
   if (process_id == 0 || process_id == getpid()) return;  // FillReadBuffer faults pages in.
   const auto has_exited = [](const auto& entry) {
     return !SignalProcess(entry.second.descriptor, /*signal_number=*/0);
@@ -41,7 +41,7 @@ absl::flat_hash_set<pid_t> MappingProcesses::GetProcessIds() const {
 }
 
 bool MappingProcesses::HasThread(pid_t thread_id) const {
-  return !processes_.empty() && processes_.contains(ReadProcessId(thread_id));
+  return !processes_.empty() && processes_.contains(GetProcInspector().ReadProcessId(thread_id));
 }
 
 void MappingProcesses::SendSignal(FileHandle file, int signal_number) const {

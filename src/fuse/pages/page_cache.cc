@@ -7,7 +7,7 @@
 #include <csignal>
 #include <optional>
 
-#include "fuse/caller/caller.h"
+#include "fuse/caller/caller_inspector.h"
 #include "fuse/caller/credential_cache.h"
 #include "fuse/caller/open_flags.h"
 #include "fuse/pages/watched_file.h"
@@ -167,7 +167,9 @@ class PageCache::File final : public std::enable_shared_from_this<File> {
 
   Task<> ReceiveRequestsOfThread(pid_t thread_id) {
     for (Duration delay = kMinThreadPollInterval;
-         delay < kMaxThreadPollInterval && !IsBlockedOrExited(thread_id); delay *= 2) {
+         delay < kMaxThreadPollInterval &&
+         GetProcInspector().ReadState(thread_id) == ThreadState::kRunning;
+         delay *= 2) {
       co_await cache.runtime_.Sleep(delay);
     }
     co_await hidden_inode->ReceiveQueuedRequests();

@@ -21,10 +21,6 @@ namespace epochfs::fuse {
 
 struct MountState;
 
-// For a notification that a request awaits under an inode lock. Only notifications that need that
-// lock and occupy every worker thread, or an outage, can make it take so long.
-inline constexpr Duration kWorkerDeadlockTimeout = 30s;
-
 // FUSE_DIRECT_IO_ALLOW_MMAP of Linux 6.6.
 inline constexpr uint64_t kDirectIoAllowMmap = uint64_t{1} << 36;
 // FUSE_PASSTHROUGH of Linux 6.9.

@@ -5,7 +5,7 @@
 
 #include <cstring>
 
-#include "fuse/caller/caller.h"
+#include "fuse/caller/caller_inspector.h"
 #include "fuse/session/kernel_messages.h"
 #include "fuse/session/kernel_session.h"
 
@@ -190,7 +190,7 @@ void RequestDispatcher::StartRequest(Bytes message) {
 
 pid_t RequestDispatcher::GetProcessId(pid_t thread_id) {
   if (const std::optional<pid_t> process_id = process_ids_.Find(thread_id)) return *process_id;
-  const pid_t process_id = ReadProcessId(thread_id);
+  const pid_t process_id = GetProcInspector().ReadProcessId(thread_id);
   process_ids_.Store(thread_id, process_id);
   return process_id;
 }

@@ -8,7 +8,7 @@
 #include <bit>
 
 #include "base/log.h"
-#include "fuse/caller/caller.h"
+#include "fuse/caller/caller_inspector.h"
 #include "fuse/session/kernel_messages.h"
 
 namespace epochfs::fuse {
@@ -105,7 +105,8 @@ bool RingReader::TryAdmitRequest(std::string_view message) {
   if (header.opcode == FUSE_FLUSH && header.pid != 0) {
     if (flushed_handles_.size() >= kMaxFlushRecordCount)
       absl::erase_if(flushed_handles_, [](const auto& entry) {
-        return HasStateOrExited(static_cast<pid_t>(entry.first), ThreadState::kExited);
+        return GetProcInspector().ReadState(static_cast<pid_t>(entry.first)) ==
+               ThreadState::kExited;
       });
     flushed_handles_[header.pid] = ReadHandle(message);
     flushing_threads_[ReadHandle(message)] = header.pid;

@@ -62,6 +62,17 @@ TEST_F(FileLocksTest, HolderReadsAQueuedCloseBeforeItConfirms) {
   EXPECT_FALSE(IsLockedByFirstClient());
 }
 
+TEST_F(FileLocksTest, HolderAwaitsAReleaseThatAStarvedThreadHasYetToRead) {
+  ASSERT_OK(simulator_.Run(first_.SetLock(first_file_, lock_)));
+  bool is_release_queued = true;
+  first_.SetRequestQueueProbe([&] { return is_release_queued; });
+  first_.SetRequestQueueBarrier([&]() -> Task<> {
+    co_await simulator_.driver().Sleep(1s);
+    if (std::exchange(is_release_queued, false)) EXPECT_OK(first_.Close(first_file_));
+  });
+  EXPECT_FALSE(IsLockedByFirstClient());
+}
+
 TEST_F(FileLocksTest, CloseDuringAPartitionIsNotReportedAsAConflict) {
   ASSERT_OK(simulator_.Run(first_.SetLock(first_file_, lock_)));
   for (const SimulatedProcess* server : cluster_.metadata_servers())

@@ -17,6 +17,7 @@ class FakeCallerInspector final : public CallerInspector {
   struct Thread {
     ThreadState state = ThreadState::kSleeping;
     SystemCall call;  // Unless `state` is kRunning.
+    bool is_blocked_on_page = false;
     Duration cpu_time{};
     pid_t process_id = -1;
     uint64_t file_size_limit = UINT64_MAX;
@@ -33,6 +34,7 @@ class FakeCallerInspector final : public CallerInspector {
   pid_t ReadProcessId(pid_t thread_id) override { return threads_[thread_id].process_id; }
   Credentials ReadGroupsAndIdMaps(pid_t /*thread_id*/) override { return {}; }
   ThreadState ReadState(pid_t thread_id) override { return threads_[thread_id].state; }
+  bool IsBlockedOnPage(pid_t thread_id) override { return threads_[thread_id].is_blocked_on_page; }
   Duration ReadCpuTime(pid_t thread_id) override { return threads_[thread_id].cpu_time; }
   bool HasFatalSignalPending(pid_t /*thread_id*/) override { return false; }
   std::optional<uint64_t> ReadFileSizeLimit(pid_t thread_id) override {

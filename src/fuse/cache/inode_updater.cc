@@ -1,4 +1,4 @@
-#include "fuse/cache/attribute_refresher.h"
+#include "fuse/cache/inode_updater.h"
 
 #include <absl/cleanup/cleanup.h>
 #include <fcntl.h>
@@ -7,32 +7,24 @@
 #include <sys/xattr.h>
 #include <unistd.h>
 
-#include "fuse/caller/caller.h"
+#include "fuse/caller/caller_inspector.h"
 #include "fuse/caller/process_mappings.h"
 #include "protocol/limits.h"
 
 namespace epochfs::fuse {
 namespace {
 
-using Outcome = AttributeRefresher::Outcome;
+using Outcome = InodeUpdater::Outcome;
 
 constexpr Duration kMinPollInterval = 50us;
 constexpr Duration kMaxPollInterval = 50ms;
+// Distinguishes the lock of a read from the brief ones of a fault or another drop.
+constexpr Duration kMinPageReadLockDuration = 50ms;
+// The kernel ignores a reply that another change of its inode has overtaken.
 constexpr int kMaxFetchCount = 100;
 
 std::string GetDescriptorPath(const FileDescriptor& descriptor) {
   return fmt::format("/proc/self/fd/{}", descriptor.get());
-}
-
-// Unlike a path in the mount, this and VisitFilesOfThread need no lock of a directory.
-FileDescriptor OpenByNodeId(const std::string& mount_point, dev_t device, KernelNode node) {
-  const FileDescriptor root(open(mount_point.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
-  const Result<FileIdentity> identity = ReadFileIdentity(GetDescriptorPath(root));
-  if (!identity || identity->device != device) return {};
-  const NodeHandle handle{
-      .words = {static_cast<uint32_t>(node.id >> 32), static_cast<uint32_t>(node.id), 0}};
-  return FileDescriptor(
-      static_cast<int>(syscall(SYS_open_by_handle_at, root.get(), &handle, O_PATH | O_CLOEXEC)));
 }
 
 // After an eviction, the thread's descriptors can refer to several nodes of the file.
@@ -51,18 +43,20 @@ void VisitFilesOfThread(pid_t thread_id, dev_t device, InodeId inode,
   }
 }
 
+bool ReadAttributes(const FileDescriptor& file, int flags, struct statx& attributes) {
+  return statx(file.get(), "", AT_EMPTY_PATH | flags, STATX_BASIC_STATS, &attributes) == 0;
+}
+
 Outcome FetchUntilCached(const FileDescriptor& file) {
   struct statx attributes{};
-  const auto read_attributes = [&](int flags) {
-    return statx(file.get(), "", AT_EMPTY_PATH | flags, STATX_BASIC_STATS, &attributes) == 0;
-  };
   const auto get_size_and_owner = [&] {
     return std::tuple(attributes.stx_size, attributes.stx_uid, attributes.stx_gid);
   };
   for (int count = 0; count < kMaxFetchCount; ++count) {
-    if (!read_attributes(AT_STATX_FORCE_SYNC)) return Outcome::kFailed;
+    if (!ReadAttributes(file, AT_STATX_FORCE_SYNC, attributes)) return Outcome::kFailed;
     const auto size_and_owner = get_size_and_owner();
-    if (read_attributes(AT_STATX_DONT_SYNC) && get_size_and_owner() == size_and_owner)
+    if (ReadAttributes(file, AT_STATX_DONT_SYNC, attributes) &&
+        get_size_and_owner() == size_and_owner)
       return Outcome::kCached;
   }
   const bool is_evicted = attributes.stx_size == kMaxFileSize;  // See KernelSizes::kEvictedSize.
@@ -78,39 +72,66 @@ bool TryAcquireInodeLock(const FileDescriptor& file) {
 
 }  // namespace
 
-void AttributeRefresher::SetMount(std::string mount_point, dev_t device) {
+void InodeUpdater::SetMount(std::string mount_point, dev_t device) {
   mount_point_ = std::move(mount_point);
   device_ = device;
 }
 
-Task<Outcome> AttributeRefresher::RefreshAttributes(Target target,
-                                                    KnownAttributesGetter get_attributes) {
-  if (is_stopped_) co_return Outcome::kCached;
+Task<> InodeUpdater::DropAllPages(KernelNode node) {
+  return drops_.RunCall([this, node] { session_.InvalidatePages(node); });
+}
+
+Task<> InodeUpdater::DropPage(KernelNode node, uint64_t offset) {
+  return RunUntilBlocked([=, this] { session_.InvalidatePages(node, offset, /*length=*/1); },
+                         kMinPageReadLockDuration);
+}
+
+Task<> InodeUpdater::RaiseSize(KernelNode node, uint64_t size) {
+  return RunUntilBlocked([=, this] { session_.RaiseSize(node, size); }, kMinPollInterval);
+}
+
+Task<> InodeUpdater::RunUntilBlocked(std::move_only_function<void()> notify_kernel,
+                                     Duration poll_interval) {
+  const auto call = notifications_.StartCall(std::move(notify_kernel));
+  while (!co_await RunUntil(call->ended.Wait(), runtime_.Sleep(poll_interval))) {
+    if (GetProcInspector().IsBlockedOnPage(call->thread_id)) break;
+    poll_interval = std::min(2 * poll_interval, kMaxPollInterval);
+  }
+}
+
+Task<> InodeUpdater::RefreshSize(KernelNode node, std::vector<pid_t> thread_ids, std::string path) {
+  if (path.empty()) path = GetInodePath(node);
+  co_await RefreshAttributes({node, std::move(thread_ids), std::move(path)}, nullptr);
+}
+
+Task<Outcome> InodeUpdater::RefreshAttributes(Target target, KnownAttributesGetter get_attributes) {
+  if (calls_.is_stopped()) co_return Outcome::kCached;
   const auto job = std::make_shared<Job>();
   const auto refresh =
       refreshes_.insert(refreshes_.end(), {target.node.inode(), job, std::move(get_attributes)});
   const absl::Cleanup remove_refresh = [&] { refreshes_.erase(refresh); };
-  jobs_.Spawn([this, job, target = std::move(target)]() -> Task<> {
-    const auto entry = running_jobs_.emplace(target.node.inode(), job);
-    co_await workers_.RunOnWorker([this, job, target] { RunJob(*job, target); });
+  job->call = calls_.StartCall([this, job, target] { RunJob(*job, target); });
+  jobs_.Spawn([this, job, inode = target.node.inode()]() -> Task<> {
+    const auto entry = running_jobs_.emplace(inode, job);
+    co_await job->call->ended.Wait();
     running_jobs_.erase(entry);
-    job->ended.Set();
   });
-  const auto outcome = co_await RunUntil(WaitUntilBlocked(*job), job->ended.Wait());
+  const auto outcome = co_await RunUntil(WaitUntilBlocked(*job), job->call->ended.Wait());
   co_return outcome.value_or(job->outcome.load());
 }
 
-Task<> AttributeRefresher::WaitForEarlierJobs(InodeId inode) {
+Task<> InodeUpdater::WaitForEarlierJobs(InodeId inode) {
   std::vector<std::shared_ptr<Job>> jobs;
   for (auto [entry, end] = running_jobs_.equal_range(inode); entry != end; ++entry)
     jobs.push_back(entry->second);
-  for (const std::shared_ptr<Job>& job : jobs) co_await job->ended.Wait();
+  for (const std::shared_ptr<Job>& job : jobs) co_await job->call->ended.Wait();
 }
 
-std::optional<pb::Attributes> AttributeRefresher::FindReply(pid_t thread_id, InodeId inode) const {
+std::optional<pb::Attributes> InodeUpdater::FindReply(pid_t thread_id, InodeId inode) const {
   if (thread_id == 0) return std::nullopt;
   for (const Refresh& refresh : refreshes_) {
-    if (refresh.inode != inode || refresh.job->thread_id != thread_id || !refresh.get_attributes)
+    if (refresh.inode != inode || refresh.job->call->thread_id != thread_id ||
+        !refresh.get_attributes)
       continue;
     KnownAttributes known = refresh.get_attributes();
     if (known.includes_own_writes) return std::move(known.attributes);
@@ -118,19 +139,13 @@ std::optional<pb::Attributes> AttributeRefresher::FindReply(pid_t thread_id, Ino
   return std::nullopt;
 }
 
-Task<bool> AttributeRefresher::ProbeInodeLock(KernelNode node, std::vector<pid_t> thread_ids) {
-  if (is_stopped_) co_return false;
+Task<bool> InodeUpdater::ProbeInodeLock(KernelNode node, std::vector<pid_t> thread_ids) {
   const auto is_acquired = std::make_shared<bool>(false);
-  const auto ended = std::make_shared<Event>();
-  jobs_.Spawn([=, this]() -> Task<> {
-    co_await workers_.RunOnWorker([=, this] { *is_acquired = RunLockProbe(node, thread_ids); });
-    ended->Set();
-  });
-  co_await ended->Wait();
+  co_await calls_.RunCall([=, this] { *is_acquired = RunLockProbe(node, thread_ids); });
   co_return *is_acquired;
 }
 
-bool AttributeRefresher::RunLockProbe(KernelNode node, const std::vector<pid_t>& thread_ids) const {
+bool InodeUpdater::RunLockProbe(KernelNode node, const std::vector<pid_t>& thread_ids) const {
   bool is_acquired = TryAcquireInodeLock(OpenNode(node));
   for (const pid_t thread_id : thread_ids) {
     if (is_acquired) break;
@@ -138,28 +153,45 @@ bool AttributeRefresher::RunLockProbe(KernelNode node, const std::vector<pid_t>&
       is_acquired |= TryAcquireInodeLock(file);
     });
   }
-  const std::string path = GetInodePath(mount_point_, node);
+  const std::string path = GetInodePath(node);
   return is_acquired || TryAcquireInodeLock(FileDescriptor(open(path.c_str(), O_PATH | O_CLOEXEC)));
 }
 
-Task<> AttributeRefresher::Stop() {
-  is_stopped_ = true;
-  co_await jobs_.Join();
+Task<> InodeUpdater::RaiseLinkCount(KernelNode node, uint32_t min_link_count) {
+  return calls_.RunCall([=, this] {
+    const FileDescriptor file = OpenNode(node);
+    struct statx cached{};
+    for (int count = 0; count < kMaxFetchCount && cached.stx_nlink < min_link_count; ++count) {
+      if (!ReadAttributes(file, AT_STATX_FORCE_SYNC, cached) ||
+          !ReadAttributes(file, AT_STATX_DONT_SYNC, cached)) {
+        return;
+      }
+    }
+  });
 }
 
-FileDescriptor AttributeRefresher::OpenNode(KernelNode node) const {
-  return OpenByNodeId(mount_point_, device_, node);
+Task<> InodeUpdater::Stop() {
+  for (BlockingCalls* calls : {&calls_, &drops_, &notifications_}) co_await calls->Stop();
 }
 
-void AttributeRefresher::RunJob(Job& job, const Target& target) const {
-  job.thread_id = gettid();
-  const absl::Cleanup clear_thread_id = [&] { job.thread_id = 0; };
+// Unlike a path in the mount, this and VisitFilesOfThread need no lock of a directory.
+FileDescriptor InodeUpdater::OpenNode(KernelNode node) const {
+  const FileDescriptor root(open(mount_point_.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  const Result<FileIdentity> identity = ReadFileIdentity(GetDescriptorPath(root));
+  if (!identity || identity->device != device_) return {};
+  const NodeHandle handle{
+      .words = {static_cast<uint32_t>(node.id >> 32), static_cast<uint32_t>(node.id), 0}};
+  return FileDescriptor(
+      static_cast<int>(syscall(SYS_open_by_handle_at, root.get(), &handle, O_PATH | O_CLOEXEC)));
+}
+
+void InodeUpdater::RunJob(Job& job, const Target& target) const {
   const auto fetch_attributes = [&](const FileDescriptor& file) {
     job.is_fetching = true;
     job.outcome = FetchUntilCached(file);
     job.is_fetching = false;
   };
-  FileDescriptor file = OpenByNodeId(mount_point_, device_, target.node);
+  FileDescriptor file = OpenNode(target.node);
   if (!file.is_valid()) {
     std::vector<pid_t> thread_ids = target.thread_ids;
     if (target.should_search_all_processes)
@@ -183,14 +215,16 @@ void AttributeRefresher::RunJob(Job& job, const Target& target) const {
 
 // The kernel stores the attributes before it locks any page in order to drop it. The sum of the
 // intervals omits a pause of this process.
-Task<Outcome> AttributeRefresher::WaitUntilBlocked(const Job& job) {
+Task<Outcome> InodeUpdater::WaitUntilBlocked(const Job& job) {
   Duration lock_wait_duration{};
   for (Duration interval = kMinPollInterval; lock_wait_duration < kRootLockTimeout;
        interval = std::min(2 * interval, kMaxPollInterval)) {
     co_await runtime_.Sleep(interval);
-    const pid_t thread_id = job.thread_id;
-    if (job.is_fetching && IsBlockedOnPage(thread_id)) co_return Outcome::kCached;
-    if (job.is_resolving_path && IsInUninterruptibleSleepOrExited(thread_id))
+    const pid_t thread_id = job.call->thread_id;
+    if (job.is_fetching && GetProcInspector().IsBlockedOnPage(thread_id))
+      co_return Outcome::kCached;
+    if (job.is_resolving_path &&
+        GetProcInspector().HasStateOrExited(thread_id, ThreadState::kUninterruptible))
       lock_wait_duration += interval;
   }
   co_return Outcome::kFailed;

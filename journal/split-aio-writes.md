@@ -1,0 +1,23 @@
+# A split AIO write applies whole, or is refused
+
+**Problem.** [The mount finds an AIO write](lazy-writes.md) among the arguments of `io_submit`. Two cases were still applied request by request, so that a quota left
+a part of them and another client's append could land inside: a write of over 32 buffers, and appends of one batch with an equal first MiB.
+
+**Many buffers.** The kernel splits after 256 buffers, so any request of 256 bytes can be a first part. Inspecting each had taken 14 s for a batch of 1,024 appends,
+which is why 32 buffers were the limit. That inspection read each entry, its descriptor's state and its data separately. The batch is now read with one system call for 1,024 entries, and
+nothing else is read unless one of its writes can be split at this size.
+
+**Equal first requests.** The kernel runs a batch in order, but no request tells the position.
+
+| Option | Why not, or why |
+| --- | --- |
+| Count the thread's requests | A batch can end early and be submitted again with the same arguments. The count would then write the wrong buffer |
+| Read the completion ring | Its last entries can be those of an earlier batch at the same addresses |
+| Mark `aio_key` in the caller's memory, which the kernel clears for each write | A write that fails before its request leaves the same marks |
+| **Compare the candidates. Use any if they are equal, and otherwise refuse** | Chosen, like [io_uring](split-io-uring-writes.md): a rare corruption is worse than a refusal |
+
+The first three were rejected by reasoning.
+
+**Cost.** A batch of different appends with an equal first MiB used to succeed, and now gives `EOPNOTSUPP` without an effect. Each AIO write of 256 bytes or more needs a round trip to a worker.
+
+**Tests.** `AioBatchTest`, and two tests in `test_mount_large_writes.py` that failed before.
