@@ -25,6 +25,8 @@ constexpr int kMaxHitCountPerBatch = 32;
 constexpr uint32_t kWindowChangeCount = 64;
 constexpr Duration kWindowDuration = 4ms;
 constexpr Duration kBusyDuration = 20ms;
+// A stat whose path is read is usually one of several.
+constexpr Duration kPathReadsDuration = 1ms;
 // A thread activates another one after this many requests without an empty queue.
 constexpr int kBacklogReadCount = 32;
 // Reads of this size by several threads make the mount busy, because their copies take longer than
@@ -112,14 +114,16 @@ DeviceReader::Batch DeviceReader::ReceiveRequests() {
   Batch batch;
   if (active_thread_count_ == 0 || are_threads_stalled_) {
     int hit_count = 0;
+    ReadResult result = ReadResult::kNoRequest;
     for (int count = 0; count < kMaxReadCountPerBatch && hit_count < kMaxHitCountPerBatch;
          ++count) {
-      const ReadResult result = ReadRequest(buffer_, /*is_event_loop=*/true);
-      if (result == ReadResult::kNoRequest) break;
+      result = ReadRequest(buffer_, /*is_event_loop=*/true);
+      if (result == ReadResult::kNoRequest || result == ReadResult::kDeferred) break;
       if (result == ReadResult::kAnswered) ++hit_count;
     }
     batch.has_table_hits = hit_count > 0;
-    if (hit_count > 0 && active_thread_count_ == 0 && NeedsThread(/*is_event_loop=*/true)) {
+    if (result == ReadResult::kDeferred ||
+        (hit_count > 0 && active_thread_count_ == 0 && NeedsThread())) {
       are_threads_stalled_ = false;
       ActivateThread();
     }
@@ -162,32 +166,38 @@ DeviceReader::ReadResult DeviceReader::ReadRequest(const MutableBytes& buffer, b
   TranslateRoot(header, root_);
   const std::string_view message(buffer.data(), size);
   if (!is_event_loop) thread_read_count_.fetch_add(1, std::memory_order_relaxed);
-  bool should_wake_event_loop = false;
-  if (responder_ == nullptr || !TableResponder::IsQuery(message)) {
-    should_wake_event_loop = QueueRequest(Bytes::Copy(message));
-    should_wake_event_loop |= QueueDueMarkers();
-    lock.Release();
-  } else {
+  const bool is_query = responder_ != nullptr && TableResponder::IsQuery(message);
+  if (is_query) {
     RecordQuery(static_cast<pid_t>(header.pid));
     ++held_query_count_;
-    if (QueueDueMarkers()) WakeEventLoop();
-    lock.Release();
-    const bool is_copying = !is_event_loop && header.opcode == FUSE_READ && HasLargeReads();
-    if (is_copying && ++copying_thread_count_ >= active_thread_count_) ActivateThread();
-    const absl::Cleanup end_copy = [&] { copying_thread_count_ -= is_copying ? 1 : 0; };
-    TableReply reply;
-    const bool is_hit = responder_->FindReply(message, /*may_block=*/!is_event_loop, reply);
-    should_wake_event_loop = !is_hit && QueueRequest(Bytes::Copy(message));
-    --held_query_count_;
-    if (reply.needs_path) stat_bursts_.RecordStat(Clock::now());
-    if (is_hit) {
-      WriteReply(device_, reply);
-      if (reply.header.len >= kMinLargeReadSize) RecordLargeRead(static_cast<pid_t>(header.pid));
-      return ReadResult::kAnswered;
-    }
   }
-  if (should_wake_event_loop && !is_event_loop) WakeEventLoop();
-  return ReadResult::kQueued;
+  const bool is_first = !is_query && QueueRequest(Bytes::Copy(message));
+  const bool has_first_marker = QueueDueMarkers();
+  lock.Release();
+  if (has_first_marker || (is_first && !is_event_loop)) WakeEventLoop();
+  return is_query ? AnswerQuery(message, is_event_loop) : ReadResult::kQueued;
+}
+
+DeviceReader::ReadResult DeviceReader::AnswerQuery(std::string_view message, bool is_event_loop) {
+  const auto& header = *reinterpret_cast<const fuse_in_header*>(message.data());
+  const bool is_copying = !is_event_loop && header.opcode == FUSE_READ && HasLargeReads();
+  if (is_copying && ++copying_thread_count_ >= active_thread_count_) ActivateThread();
+  const absl::Cleanup end_copy = [&] { copying_thread_count_ -= is_copying ? 1 : 0; };
+  TableReply reply;
+  const bool is_hit = responder_->FindReply(message, /*may_block=*/!is_event_loop, reply);
+  if (reply.needs_path) path_reads_end_time_ = Clock::now() + kPathReadsDuration;
+  if (!is_hit && reply.needs_path && is_event_loop && active_thread_count_ == 0 && !is_stopped_) {
+    const absl::MutexLock lock(&queue_mutex_);
+    deferred_query_ = Bytes::Copy(message);
+    return ReadResult::kDeferred;
+  }
+  const bool is_first = !is_hit && QueueRequest(Bytes::Copy(message));
+  --held_query_count_;
+  if (is_first && !is_event_loop) WakeEventLoop();
+  if (!is_hit) return ReadResult::kQueued;
+  WriteReply(device_, reply);
+  if (reply.header.len >= kMinLargeReadSize) RecordLargeRead(static_cast<pid_t>(header.pid));
+  return ReadResult::kAnswered;
 }
 
 bool DeviceReader::QueueRequest(Bytes message) {
@@ -232,12 +242,8 @@ void DeviceReader::RecordLargeRead(pid_t thread_id) {
     large_reads_end_time_ = busy_end_time_ = now + kBusyDuration;
 }
 
-// An event loop that polls is faster for a burst than a thread that blocks.
-bool DeviceReader::NeedsThread(bool is_event_loop) const {
-  const Clock::time_point now = Clock::now();
-  return now < busy_end_time_.load() ||
-         (stat_bursts_.IsBurstActive(now) &&
-          (!is_event_loop || runtime_.GetTime() >= runtime_.latency_bound_expiry()));
+bool DeviceReader::NeedsThread() const {
+  return Clock::now() < std::max(busy_end_time_.load(), path_reads_end_time_.load());
 }
 
 void DeviceReader::WakeEventLoop() {
@@ -263,6 +269,10 @@ void DeviceReader::RunThread() {
 }
 
 void DeviceReader::ReadWhileActive(const MutableBytes& buffer) {
+  absl::ReleasableMutexLock lock(&queue_mutex_);
+  const Bytes deferred_query = std::exchange(deferred_query_, {});
+  lock.Release();
+  if (!deferred_query.empty()) AnswerQuery(deferred_query.view(), /*is_event_loop=*/false);
   thread_local BusyWaiter busy_waiter;
   const auto has_request = [this] { return WaitUntilReadable(device_, /*timeout_ms=*/0); };
   for (int read_count = 1; !is_stopped_ && error_number_ == 0; ++read_count) {
@@ -277,7 +287,7 @@ void DeviceReader::ReadWhileActive(const MutableBytes& buffer) {
     if (thread_count > 1 + copying_thread_count_ &&
         active_thread_count_.compare_exchange_strong(thread_count, thread_count - 1))
       return;
-    if (!NeedsThread(/*is_event_loop=*/false)) break;
+    if (!NeedsThread()) break;
     WaitUntilReadable(device_, kPollTimeoutMs);
   }
   if (--active_thread_count_ == 0) WakeEventLoop();

@@ -10,7 +10,6 @@
 
 #include "base/bytes.h"
 #include "fuse/cache/table_responder.h"
-#include "fuse/session/stat_burst_detector.h"
 #include "runtime/system_runtime.h"
 
 namespace epochfs::fuse {
@@ -19,8 +18,9 @@ namespace epochfs::fuse {
 // loop. All but the table's queries keep the kernel's order.
 //
 // The event loop reads by itself, which costs the fewest wake-ups, until concurrent callers send
-// queries at a high rate. Then receiver threads read instead: one more whenever the kernel's queue
-// stays non-empty, and one fewer whenever it is empty. See journal/reply-table.md.
+// queries at a high rate, or a query needs its caller's path, whose read can block. Then receiver
+// threads read instead: one more whenever the kernel's queue stays non-empty, and one fewer
+// whenever it is empty. See journal/reply-table.md.
 class DeviceReader {
  public:
   struct Batch {
@@ -57,13 +57,15 @@ class DeviceReader {
   }
 
  private:
-  enum class ReadResult : uint8_t { kNoRequest, kAnswered, kQueued };
+  enum class ReadResult : uint8_t { kNoRequest, kAnswered, kQueued, kDeferred };
   struct Marker {
     Bytes message;
     uint32_t remaining_read_count = 0;
   };
 
   ReadResult ReadRequest(const MutableBytes& buffer, bool is_event_loop);
+  // Requires a count in held_query_count_. kDeferred leaves that and the query to a new thread.
+  ReadResult AnswerQuery(std::string_view message, bool is_event_loop);
   // Returns whether the queue was empty.
   bool QueueRequest(Bytes message);
   bool QueueDueMarkers();  // The same. Call it after each read, under read_mutex_.
@@ -73,7 +75,7 @@ class DeviceReader {
   bool HasLargeReads() const {
     return std::chrono::steady_clock::now() < large_reads_end_time_.load();
   }
-  bool NeedsThread(bool is_event_loop) const;
+  bool NeedsThread() const;
   void WakeEventLoop();
   void ActivateThread();
   void RunThread();
@@ -104,7 +106,7 @@ class DeviceReader {
   std::atomic<uint64_t> thread_read_count_ = 0;
   std::atomic<uint32_t> held_query_count_ = 0;  // Read, but neither answered nor queued.
   std::atomic<int> error_number_ = 0;
-  StatBurstDetector stat_bursts_;
+  std::atomic<std::chrono::steady_clock::time_point> path_reads_end_time_;
 
   std::atomic<pid_t> last_large_read_thread_id_ = 0;
   std::atomic<std::chrono::steady_clock::time_point> last_large_read_time_;  // Of a new caller.
@@ -113,6 +115,7 @@ class DeviceReader {
 
   absl::Mutex queue_mutex_;
   std::vector<Bytes> queue_;
+  Bytes deferred_query_;
 
   std::atomic<bool> is_stopped_ = false;
   std::atomic<uint32_t> active_thread_count_ = 0;
