@@ -50,8 +50,8 @@ Mapped pages have the same limit without the second condition.
 | Mechanism | Change |
 | --- | --- |
 | Rename and create barriers, the directory gate | A directory gets no attribute timeout for 2 s after this mount's own change |
-| Restarted calls, and `..` after a move | No directory gets one for 2 s after an `ESTALE` |
-| Consecutive lookups mean a rename | They can now belong to two calls. The names in the caller's memory must match before a target is hidden |
+| Restarted calls, and `..` after a move | No directory gets any timeout for 2 s after an `ESTALE` |
+| Consecutive lookups mean a rename | They can now belong to two calls. A target is therefore hidden only in a restarted call, and a first attempt gets `ESTALE` instead. Comparing the names in the caller's memory was not enough: the differential test renamed `a` to `a/a`, and got `ENOENT` for its source |
 | A rename looks up its source | Not if that is a cached directory. The lookup of the target then restores it from the records, by the name in the caller's memory |
 | A `stat` of a directory follows the lookup of its name | The name of the kernel's entry counts too |
 

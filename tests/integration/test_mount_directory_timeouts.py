@@ -126,14 +126,14 @@ def test_lookup_of_an_earlier_call_is_not_the_source_of_a_rename(
     for index in range(ROUND_COUNT):
         for name in ("earlier", "current"):
             (first / f"{index}/{name}").mkdir(parents=True)
-        (first / f"{index}/earlier/file").touch()
-        (first / f"{index}/current/source").touch()
+        (first / f"{index}/earlier/name").touch()
+        (first / f"{index}/current/name").touch()
         with ThreadPoolExecutor(1) as executor:
             fill_kernel_cache(second, f"{index}/earlier")
-            os.close(executor.submit(os.open, second / f"{index}/earlier/file", os.O_PATH).result())
-            (first / f"{index}/earlier/file").unlink()
+            os.close(executor.submit(os.open, second / f"{index}/earlier/name", os.O_PATH).result())
+            (first / f"{index}/earlier/name").unlink()
             fill_kernel_cache(second, f"{index}/current")
-            paths = [second / f"{index}/current/{name}" for name in ("source", "target")]
+            paths = [second / f"{index}/{parent}/name" for parent in ("current", "earlier")]
             executor.submit(renameat2, paths[0], paths[1], RENAME_NOREPLACE).result()
 
 

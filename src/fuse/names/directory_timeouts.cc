@@ -45,7 +45,8 @@ Duration DirectoryTimeouts::GrantEntryTimeout(CallingThread& request, const Loca
                                               KernelNode node, const pb::Attributes& attributes) {
   const InodeId parent = KernelNode(location.first).inode();
   if (!is_enabled_ || request.thread_id() == 0 || request.is_answered() ||
-      entries_.size() >= kMaxEntryCount || IsSuspended(entry_suspensions_, parent)) {
+      runtime_.GetTime() < suspension_end_time_ || entries_.size() >= kMaxEntryCount ||
+      IsSuspended(entry_suspensions_, parent)) {
     return 0s;
   }
   const std::optional<ExportedEntry> exported = client_.ExportEntry(parent, location.second);
@@ -129,7 +130,7 @@ void DirectoryTimeouts::SuspendAttributes(InodeId directory) {
   EndAttributes(directory);
 }
 
-void DirectoryTimeouts::SuspendAllAttributes() {
+void DirectoryTimeouts::SuspendAllTimeouts() {
   suspension_end_time_ = runtime_.GetDeadline(kAttributeSuspension);
   for (const auto& [directory, cached] : std::exchange(attributes_, {})) {
     if (cached.watchdog_lease) hooks_.invalidate_attributes(cached.node);
@@ -168,7 +169,7 @@ void DirectoryTimeouts::RecordMove(const Location& source, const Location& targe
 }
 
 void DirectoryTimeouts::RecordEviction() {
-  SuspendAllAttributes();
+  SuspendAllTimeouts();
   for (const auto& [key, entry] : entries_) RevokeEntry(*entry);
 }
 

@@ -46,6 +46,7 @@ class DirectoryTimeouts final : public ExportObserver {
 
   // Requires a running watchdog, and the privileges to inspect every caller.
   void Enable();
+  bool is_enabled() const { return is_enabled_; }
 
   // Call these two directly before a reply that the event loop writes, and send their result.
   // The kernel must already have `node` at `location`, so that it stores the reply without
@@ -59,9 +60,10 @@ class DirectoryTimeouts final : public ExportObserver {
   // Call before any reply that lets the kernel search `directory`.
   Task<> WaitForOutdatedEntries(KernelNode directory);
 
-  // These two make path walks send their getattrs again, for the mechanisms that act on them.
+  // These two make path walks send their getattrs again, for the mechanisms that act on them. The
+  // second also suspends new entry timeouts.
   void SuspendAttributes(InodeId directory);
-  void SuspendAllAttributes();
+  void SuspendAllTimeouts();
 
   // For this mount's own rmdir or rename: before the change, and after a successful reply.
   void BeginRemoval(const Location& location);
@@ -130,7 +132,7 @@ class DirectoryTimeouts final : public ExportObserver {
   absl::flat_hash_map<InodeId, CachedAttributes> attributes_;
   SuspensionMap attribute_suspensions_;
   SuspensionMap entry_suspensions_;  // By parent.
-  TimePoint suspension_end_time_;    // Of all attributes.
+  TimePoint suspension_end_time_;    // Of all timeouts.
   TimePoint rename_check_end_time_;  // Until then, a rename may have an outdated source.
   Timer sweep_timer_;
 };

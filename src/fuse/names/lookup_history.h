@@ -32,19 +32,23 @@ class LookupHistory {
     uint64_t name_change_count = 0;
     uint64_t start_sequence = 0;  // Of ReportedAttributes.
     bool is_repeated = false;
+    bool follows_restart = false;  // Of its thread, before the first of repeated lookups.
   };
 
   LookupHistory() = default;
   explicit LookupHistory(Lookup only_lookup) : last_(std::move(only_lookup)) {}
 
   // A repeated name replaces its result: the kernel repeats a lookup after a failed revalidation.
-  void BeginLookup(KernelNode parent, const std::string& name, uint64_t start_sequence) {
+  void BeginLookup(KernelNode parent, const std::string& name, uint64_t start_sequence,
+                   bool follows_restart = false) {
     const bool is_repeated = last_.parent_node_id == parent.id && last_.name == name;
+    if (is_repeated) follows_restart = last_.follows_restart;
     if (!is_repeated) previous_ = std::move(last_);
     last_ = {.parent_node_id = parent.id,
              .name = name,
              .start_sequence = start_sequence,
-             .is_repeated = is_repeated};
+             .is_repeated = is_repeated,
+             .follows_restart = follows_restart};
   }
 
   void RecordEntry(InodeId inode, uint64_t name_change_count) {

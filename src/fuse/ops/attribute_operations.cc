@@ -92,7 +92,7 @@ Task<Result<pb::Attributes>> ReadAttributes(Request& request, KernelNode node,
     co_await mount.directory_mover.MoveEntry(request, node, InodeId{attributes->parent()});
     attributes = co_await get_attributes();
     if (request.thread().trace.former_parent.node_id != 0)
-      mount.directory_timeouts.SuspendAllAttributes();
+      mount.directory_timeouts.SuspendAllTimeouts();
   }
   while (attributes &&
          !mount.kernel_link_counts.TryPrepareReply(request.thread_id(), *attributes)) {

@@ -44,7 +44,14 @@ Task<Result<pb::Attributes>> FindUsableEntry(Request& request, KernelNode parent
     if (request.lookup_history().is_destination() &&
         co_await ShouldHideDestination(request, mount.client, mount.reported_attributes,
                                        mount.directory_nodes, inode)) {
-      co_return MakeError(ErrorCode::kNotFound, "name={:?} may be newer than the call", name);
+      // With cached directories, this may be a lookup of the source or of an ancestor. The kernel
+      // caches none in a restarted call.
+      const LookupHistory& history = request.lookup_history();
+      if (!mount.directory_timeouts.is_enabled() ||
+          (history.previous().follows_restart && history.last().follows_restart))
+        co_return MakeError(ErrorCode::kNotFound, "name={:?} may be newer than the call", name);
+      if (!history.last().follows_restart)
+        co_return MakeError(ErrorCode::kStale, "name={:?} may be a new target", name);
     }
     bool exists = true;
     if (S_ISLNK(attributes->mode())) exists = co_await TryRetainSymlink(mount, inode);
@@ -81,7 +88,8 @@ Task<Status> LookUpName(Request& request, KernelNode parent, std::string name) {
       mount.rename_barrier.BeginLookup(request.shared_thread(), {parent.id, name});
   request.KeepAdmission();
   RecordLookupDuringListing(request, parent.inode());
-  request.lookup_history().BeginLookup(parent, name, mount.reported_attributes.sequence());
+  request.lookup_history().BeginLookup(parent, name, mount.reported_attributes.sequence(),
+                                       request.IsRestarted());
   auto attributes = co_await FindUsableEntry(request, parent, name);
   const std::vector<LookupHistory::Lookup> cached_sources =
       co_await mount.directory_timeouts.FindRenameSources(

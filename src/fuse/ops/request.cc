@@ -22,7 +22,7 @@ Task<> ServeRequest(fuse_req_t handle, const LatencyHistogram& latency,
   if (error_number == EIO) LOG(kWarning, "returning EIO: {}", status.error().message);
   if (error_number == ESTALE) {
     request.RecordRestart();
-    request.mount().directory_timeouts.SuspendAllAttributes();
+    request.mount().directory_timeouts.SuspendAllTimeouts();
   }
   request.Reply(fuse_reply_err, error_number);
   latency.Observe(runtime.GetTime() - start_time);
