@@ -50,7 +50,9 @@ INPUT_COMMANDS = {
 
 HASH_OUTPUT = "cksum <output"
 HASH_ALIGNMENTS = "grep -v ^@PG output | cksum"
-HASH_TREE = "tar --sort=name -cf - files | cksum"
+# tar would fail on CephFS, where a directory's size changes some time after its files.
+HASH_TREE = """find files -printf '%p %y %m %U %G %Ts\\n' | sort | cksum
+    find files -type f -exec cksum {} + | sort | cksum"""
 HASH_ROWS = "sqlite3 database 'PRAGMA integrity_check; SELECT * FROM rows' | cksum"
 EXTRACT_TREE = "tar -xf $INPUT/tree/tree.tar"
 COPY_LARGE_TREE = "$EPOCHFS copy-tree $INPUT/large-tree/files files"

@@ -9,8 +9,10 @@ namespace epochfs {
 
 // Writes and syncs of a DiskFile run on `file_write_workers`, so that a commit never queues behind
 // reads or key-value store operations, which run on `workers`. The frequent synced overwrites of
-// a direct file on a fast disk use AsyncWriter instead.
+// a direct file on a fast disk use AsyncWriter instead. The event loop polls until
+// `busy_poll_deadline`, which must outlive the result.
 std::unique_ptr<Disk> CreateLocalDisk(SystemRuntime& runtime, WorkerPool& workers,
-                                      WorkerPool& file_write_workers);
+                                      WorkerPool& file_write_workers,
+                                      const TimePoint& busy_poll_deadline);
 
 }  // namespace epochfs

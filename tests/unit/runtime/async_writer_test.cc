@@ -1,6 +1,7 @@
 #include "runtime/system/async_writer.h"
 
 #include <fcntl.h>
+#include <sys/mman.h>
 
 #include "base/text_file.h"
 #include "runtime/disk.h"
@@ -18,12 +19,15 @@ Bytes MakeBlock(size_t value) {
   return block.Share();
 }
 
-class AsyncWriterTest : public testing::Test {
+using Method = AsyncWriter::Method;
+
+class AsyncWriterTest : public testing::TestWithParam<Method> {
  protected:
   void SetUp() override {
     ASSERT_OK(ReplaceTextFile(path_, std::string(kBlockCount * kDiskBlockSize, 'z'), 0600));
     file_ = FileDescriptor(open(path_.c_str(), O_RDWR | O_DIRECT));
-    if (!AsyncWriter::SupportsFile(file_.get())) GTEST_SKIP() << "needs ext4 or XFS";
+    if (AsyncWriter::FindDefaultMethod(file_.get()) != Method::kSyncedWrite)
+      GTEST_SKIP() << "needs ext4 or XFS";
     if (!runtime_->Run(WriteWithRetries(0, {MakeBlock('z')}))) GTEST_SKIP() << "needs Linux AIO";
   }
 
@@ -36,7 +40,7 @@ class AsyncWriterTest : public testing::Test {
       EXPECT_EQ(pwrite(file_.get(), MakeBlock('z').data(), kDiskBlockSize,
                        (kBlockCount - 1) * kDiskBlockSize),
                 kDiskBlockSize);
-      result = co_await writer_->TryWriteAndSync(file_.get(), offset, data);
+      result = co_await writer_->TryWriteAndSync(file_.get(), offset, data, GetParam());
     }
     co_return result;
   }
@@ -52,7 +56,7 @@ class AsyncWriterTest : public testing::Test {
   std::unique_ptr<AsyncWriter> writer_ = std::make_unique<AsyncWriter>(*runtime_);
 };
 
-TEST_F(AsyncWriterTest, CompletesMoreConcurrentWritesThanItsQueueDepth) {
+TEST_P(AsyncWriterTest, CompletesMoreConcurrentWritesThanItsQueueDepth) {
   constexpr size_t kWrittenBlockCount = kBlockCount - 2;
   const auto write_pair = [&](size_t index) -> Task<> {
     BytesList data{MakeBlock(index), MakeBlock(index + 1)};
@@ -66,19 +70,19 @@ TEST_F(AsyncWriterTest, CompletesMoreConcurrentWritesThanItsQueueDepth) {
   }
 }
 
-TEST_F(AsyncWriterTest, ReportsTheErrorOfAFailedWrite) {
+TEST_P(AsyncWriterTest, ReportsTheErrorOfAFailedWrite) {
   EXPECT_EQ(runtime_->Run(WriteWithRetries(
                 0, {Bytes({}, {reinterpret_cast<const char*>(kDiskBlockSize), kDiskBlockSize})})),
             EFAULT);
 }
 
-TEST_F(AsyncWriterTest, RefusesAWriteThatAllocatesBlocks) {
+TEST_P(AsyncWriterTest, RefusesAWriteThatAllocatesBlocks) {
   EXPECT_EQ(runtime_->Run(writer_->TryWriteAndSync(file_.get(), kBlockCount * kDiskBlockSize,
-                                                   {MakeBlock('a')})),
+                                                   {MakeBlock('a')}, GetParam())),
             std::nullopt);
 }
 
-TEST_F(AsyncWriterTest, KeepsTheDataOfACancelledWrite) {
+TEST_P(AsyncWriterTest, KeepsTheDataOfACancelledWrite) {
   auto block = std::make_shared<Bytes>(MakeBlock('a'));
   TaskScope().Spawn(
       [&]() -> Task<> { co_await WriteWithRetries(0, {Bytes(block, block->view())}); });
@@ -88,7 +92,7 @@ TEST_F(AsyncWriterTest, KeepsTheDataOfACancelledWrite) {
 }
 
 // Covers each path of LocalFile: an overwrite, a hole that the kernel refuses, and an extension.
-TEST_F(AsyncWriterTest, DiskFileWritesWhatTheKernelRefuses) {
+TEST_P(AsyncWriterTest, DiskFileWritesWhatTheKernelRefuses) {
   ASSERT_OK_AND_ASSIGN(const auto file,
                        runtime_->Run(runtime_->disk().OpenFile(path_, {.is_direct = true})));
   const std::array block_indexes{size_t{0}, size_t{1}, 2 * kBlockCount, kBlockCount + 1, size_t{2}};
@@ -98,6 +102,33 @@ TEST_F(AsyncWriterTest, DiskFileWritesWhatTheKernelRefuses) {
   for (const size_t index : block_indexes) {
     EXPECT_EQ(ReadBlock(index), MakeBlock(index).view()) << "index=" << index;
   }
+}
+
+INSTANTIATE_TEST_SUITE_P(OnDisk, AsyncWriterTest,
+                         testing::Values(Method::kSyncedWrite, Method::kWriteThenSync));
+
+// /dev/null accepts a write, but has no sync operation.
+TEST(AsyncWriterMethodTest, WriteThenSyncDoesNotSucceedWithoutItsSync) {
+  const auto runtime = SystemRuntime::Create();
+  AsyncWriter writer(*runtime);
+  const FileDescriptor file(open("/dev/null", O_WRONLY));
+  const auto write_block = [&](Method method) {
+    return runtime->Run(writer.TryWriteAndSync(file.get(), 0, {MakeBlock('a')}, method));
+  };
+  if (write_block(Method::kSyncedWrite) != 0) GTEST_SKIP() << "needs Linux AIO";
+  EXPECT_EQ(write_block(Method::kWriteThenSync), std::nullopt);
+}
+
+TEST(AsyncWriterMethodTest, ExtendsAFileInMemory) {
+  const auto runtime = SystemRuntime::Create();
+  AsyncWriter writer(*runtime);
+  const FileDescriptor file(memfd_create("file", MFD_CLOEXEC));
+  ASSERT_EQ(AsyncWriter::FindDefaultMethod(file.get()), Method::kInMemory);
+  ASSERT_EQ(runtime->Run(writer.TryWriteAndSync(file.get(), kDiskBlockSize, {MakeBlock('a')},
+                                                Method::kInMemory)),
+            0);
+  EXPECT_EQ(ReadTextFile(fmt::format("/proc/self/fd/{}", file.get())).value(),
+            std::string(kDiskBlockSize, '\0') + std::string(kDiskBlockSize, 'a'));
 }
 
 }  // namespace
