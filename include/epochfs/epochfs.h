@@ -89,6 +89,8 @@ int epochfs_unlink(epochfs_client* client, const char* path);
 // With a nonzero `is_no_replace`, fails with EEXIST if `new_path` exists.
 int epochfs_rename(epochfs_client* client, const char* path, const char* new_path,
                    int is_no_replace);
+// Atomically swaps two existing names of any types, as RENAME_EXCHANGE does.
+int epochfs_exchange(epochfs_client* client, const char* path, const char* other_path);
 int epochfs_link(epochfs_client* client, const char* path, const char* new_path);
 int epochfs_symlink(epochfs_client* client, const char* target, const char* path);
 int epochfs_readlink(epochfs_client* client, const char* path, epochfs_bytes_visitor visit_target,
@@ -114,7 +116,11 @@ int epochfs_scan_directory(epochfs_client* client, const char* path,
 
 // Opens a regular file and returns its positive handle. `flags` is an access mode with any of
 // O_CREAT, O_EXCL, O_TRUNC and O_NOFOLLOW. O_APPEND is refused: use EPOCHFS_APPEND.
+// With O_TMPFILE, it creates a file without a name in the directory `path`.
 int64_t epochfs_open(epochfs_client* client, const char* path, int flags, uint32_t mode);
+// Adds the name `new_path` to an open file. Fails with ENOENT if the file has lost its last name,
+// or was created with O_TMPFILE and O_EXCL.
+int epochfs_flink(epochfs_client* client, int64_t file, const char* new_path);
 // Also releases the handle's locks. If it is interrupted, that continues in the background.
 int epochfs_close(epochfs_client* client, int64_t file);
 int epochfs_fstat(epochfs_client* client, int64_t file, epochfs_attributes* attributes);

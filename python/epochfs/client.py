@@ -198,6 +198,10 @@ class Client(HandleOwner):
     def rename(self, path: PathArgument, new_path: PathArgument, *, replace: bool = True) -> None:
         self._call_with_path("rename", path, encode_string(new_path), not replace)
 
+    def exchange(self, path: PathArgument, other_path: PathArgument) -> None:
+        """Atomically swap two existing names of any types."""
+        self._call_with_path("exchange", path, encode_string(other_path))
+
     def link(self, path: PathArgument, new_path: PathArgument) -> None:
         self._call_with_path("link", path, encode_string(new_path))
 

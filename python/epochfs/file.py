@@ -116,6 +116,10 @@ class RawFile(io.RawIOBase):
         self._call_function("ftruncate", size)
         return size
 
+    def link(self, new_path: PathArgument) -> None:
+        """Add a name to this file, which may have been opened with `os.O_TMPFILE`."""
+        self._call_function("flink", encode_string(new_path))
+
     def set_lock(self, lock_type: int, offset: int = 0, length: int = 0, wait: bool = True) -> None:
         """Lock a range with fcntl.F_RDLCK, F_WRLCK or F_UNLCK. A `length` of 0 has no end."""
         byte_range = check_range("offset", offset), check_range("length", length)

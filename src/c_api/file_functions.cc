@@ -101,10 +101,10 @@ int64_t epochfs_open(epochfs_client* client, const char* path, int flags, uint32
       co_return MakeError(ErrorCode::kInvalidArgument,
                           "flags has O_APPEND: write at offset EPOCHFS_APPEND instead");
     }
-    if ((flags & (O_DIRECTORY | O_PATH)) != 0) {  // O_TMPFILE includes O_DIRECTORY.
-      co_return MakeError(ErrorCode::kInvalidArgument,
-                          "flags has O_DIRECTORY, O_PATH or O_TMPFILE, but the library opens only "
-                          "regular files");
+    if ((flags & (O_TMPFILE | O_PATH)) != 0 && (flags & (O_TMPFILE | O_PATH)) != O_TMPFILE) {
+      co_return MakeError(ErrorCode::kInvalidArgument,  // O_TMPFILE includes O_DIRECTORY.
+                          "flags has O_DIRECTORY or O_PATH, but the library opens only regular "
+                          "files");
     }
     CO_ASSIGN_OR_RETURN(const OpenedFile file,
                         co_await OpenPath(*client->core, client->caller, path, flags, mode));

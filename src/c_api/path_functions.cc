@@ -3,6 +3,7 @@
 
 #include "c_api/client_handle.h"
 #include "client/snapshots/node_queries.h"
+#include "client/snapshots/snapshot_browser.h"
 
 namespace epochfs::c_api {
 namespace {
@@ -84,6 +85,19 @@ template <typename T>
 Task<Status> StoreValue(Task<Result<T>> task, T& value) {
   CO_ASSIGN_OR_RETURN(value, co_await task);
   co_return {};
+}
+
+Task<Status> LinkFile(epochfs_client* client, const pb::Attributes& file, const char* new_path) {
+  CO_ASSIGN_OR_RETURN(const auto target, co_await ResolveNewLink(client, new_path));
+  if (const Status status = client->core->path_protections().CheckMayLink(client->caller, file);
+      !status) {
+    // Linux reports an existing name first.
+    if (co_await client->core->Lookup(client->caller, target.parent, target.name))
+      co_return MakeExistingPathError(new_path);
+    co_return status;
+  }
+  co_return co_await DiscardValue(
+      client->core->Link(client->caller, InodeId{file.inode()}, target.parent, target.name));
 }
 
 int GetAttributes(epochfs_client* client, const char* path, Symlink symlink,
@@ -249,22 +263,32 @@ int epochfs_rename(epochfs_client* client, const char* path, const char* new_pat
   });
 }
 
+int epochfs_exchange(epochfs_client* client, const char* path, const char* other_path) {
+  return RunOnEntry(client, path, [&](const ParentAndName& first) -> Task<Status> {
+    CO_ASSIGN_OR_RETURN(const auto second,
+                        co_await ResolveParent(*client->core, client->caller, other_path));
+    if (HasTrailingSlash(path)) CO_RETURN_IF_ERROR(co_await CheckEntryIsDirectory(client, first));
+    if (HasTrailingSlash(other_path))
+      CO_RETURN_IF_ERROR(co_await CheckEntryIsDirectory(client, second));
+    co_return co_await client->core->Exchange(client->caller, first.parent, first.name,
+                                              second.parent, second.name);
+  });
+}
+
 int epochfs_link(epochfs_client* client, const char* path, const char* new_path) {
-  return RunOnInode(
-      client, path, Symlink::kNoFollow,
-      [&](InodeId inode, const pb::Attributes& file) -> Task<Status> {
-        CO_ASSIGN_OR_RETURN(const auto target, co_await ResolveNewLink(client, new_path));
-        if (const Status status =
-                client->core->path_protections().CheckMayLink(client->caller, file);
-            !status) {
-          // Linux reports an existing name first.
-          if (co_await client->core->Lookup(client->caller, target.parent, target.name))
-            co_return MakeExistingPathError(new_path);
-          co_return status;
-        }
-        co_return co_await DiscardValue(
-            client->core->Link(client->caller, inode, target.parent, target.name));
-      });
+  return RunOnInode(client, path, Symlink::kNoFollow, [&](InodeId, const pb::Attributes& file) {
+    return LinkFile(client, file, new_path);
+  });
+}
+
+int epochfs_flink(epochfs_client* client, int64_t file, const char* new_path) {
+  return ToReturnValue(client->executor.Run([&]() -> Task<Status> {
+    const auto handle = static_cast<FileHandle>(file);
+    if (SnapshotBrowser::IsSnapshotFile(handle)) co_return MakeReadOnlyError();
+    CO_ASSIGN_OR_RETURN(const pb::Attributes attributes,
+                        co_await client->core->GetOpenFileAttributes(handle));
+    co_return co_await LinkFile(client, attributes, new_path);
+  }));
 }
 
 int epochfs_symlink(epochfs_client* client, const char* target, const char* path) {

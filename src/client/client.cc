@@ -1,5 +1,6 @@
 #include "client/client.h"
 
+#include <fcntl.h>
 #include <unistd.h>
 
 #include "client/files/file_cloner.h"
@@ -35,6 +36,16 @@ Task<T> MutateNamespace(InstanceSupervisor& supervisor, Task<T> (NamespaceWriter
       [mutate, request = std::move(request)](ClientInstance& instance) mutable {
         return (instance.namespace_writer().*mutate)(std::move(request));
       });
+}
+
+pb::RenameRequest MakeRenameRequest(const Credentials& caller, InodeId parent,
+                                    std::string_view name, InodeId new_parent,
+                                    std::string_view new_name, bool is_deferrable) {
+  auto request = MakeEntryRequest<pb::RenameRequest>(caller, parent, name);
+  request.set_new_parent(ToInteger(new_parent));
+  request.set_new_name(std::string(new_name));
+  request.set_is_deferrable(is_deferrable);
+  return request;
 }
 
 }  // namespace
@@ -193,13 +204,22 @@ Task<Status> Client::RemoveDirectory(const Credentials& caller, InodeId parent,
 Task<Status> Client::Rename(const Credentials& caller, InodeId parent, std::string_view name,
                             InodeId new_parent, std::string_view new_name, bool is_no_replace,
                             InodeId expected_inode, bool is_deferrable) {
-  auto request = MakeEntryRequest<pb::RenameRequest>(caller, parent, name);
-  request.set_new_parent(ToInteger(new_parent));
-  request.set_new_name(std::string(new_name));
+  auto request = MakeRenameRequest(caller, parent, name, new_parent, new_name, is_deferrable);
   request.set_is_no_replace(is_no_replace);
   request.set_expected_inode(ToInteger(expected_inode));
-  request.set_is_deferrable(is_deferrable);
   return MutateNamespace(*supervisor_, &NamespaceWriter::Rename, std::move(request));
+}
+
+Task<Status> Client::Exchange(const Credentials& caller, InodeId parent, std::string_view name,
+                              InodeId new_parent, std::string_view new_name, bool is_deferrable) {
+  auto request = MakeRenameRequest(caller, parent, name, new_parent, new_name, is_deferrable);
+  request.set_is_exchange(true);
+  const Status status =
+      co_await MutateNamespace(*supervisor_, &NamespaceWriter::Rename, std::move(request));
+  if (!HasErrorCode(status, ErrorCode::kUnsupported)) co_return status;
+  // Programs fall back to plain renames after EINVAL.
+  co_return MakeError(ErrorCode::kInvalidArgument,
+                      "RENAME_EXCHANGE needs feature level 2; run `epochfs cluster upgrade`");
 }
 
 Task<Status> Client::WaitForShards(InodeId parent, uint32_t uid) {
@@ -266,6 +286,23 @@ Task<Result<OpenedFile>> Client::Create(const Credentials& caller, InodeId paren
     request.set_mode(S_IFREG | (mode & ALLPERMS));
     return instance.Create(std::move(request), flags);
   });
+}
+
+Task<Result<OpenedFile>> Client::CreateUnnamed(const Credentials& caller, InodeId directory,
+                                               uint32_t mode, int flags) {
+  auto file = co_await supervisor_->RunOpen([=, &caller](ClientInstance& instance) {
+    auto request = MakeEntryRequest<pb::CreateRequest>(caller, directory, /*name=*/{});
+    request.set_mode(S_IFREG | (mode & ALLPERMS));
+    request.set_is_unnamed(true);
+    request.set_is_linkable((flags & O_EXCL) == 0);
+    return instance.Create(std::move(request), flags);
+  });
+  // A server of 0.2.0 refuses the empty name instead.
+  if (!file) {
+    CO_RETURN_IF_ERROR(CheckFeatureLevel(map_follower().map().feature_level(),
+                                         FeatureLevel::kLevel2, "O_TMPFILE"));
+  }
+  co_return file;
 }
 
 Status Client::Close(FileHandle file) {

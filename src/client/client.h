@@ -120,6 +120,9 @@ class Client {
   Task<Status> Rename(const Credentials& caller, InodeId parent, std::string_view name,
                       InodeId new_parent, std::string_view new_name, bool is_no_replace = false,
                       InodeId expected_inode = {}, bool is_deferrable = false);
+  // Swaps the inodes of two existing names. Fails with kInvalidArgument below feature level 2.
+  Task<Status> Exchange(const Credentials& caller, InodeId parent, std::string_view name,
+                        InodeId new_parent, std::string_view new_name, bool is_deferrable = false);
   Task<Status> WaitForShards(InodeId parent, uint32_t uid);
   // With a `file` that is open for writing, a size change or a hole needs no write permission.
   Task<Result<pb::Attributes>> SetAttributes(const Credentials& caller, InodeId inode,
@@ -138,6 +141,10 @@ class Client {
   // Creates and opens a regular file. Fails with kAlreadyExists if the name exists.
   Task<Result<OpenedFile>> Create(const Credentials& caller, InodeId parent, std::string_view name,
                                   uint32_t mode, int flags);
+  // The same without a name, as O_TMPFILE does. Unless `flags` has O_EXCL, Link can name the file
+  // while it is open. Fails with kUnsupported below feature level 2.
+  Task<Result<OpenedFile>> CreateUnnamed(const Credentials& caller, InodeId directory,
+                                         uint32_t mode, int flags);
   // Never waits: written data is already durable. Starts to remove the locks of each owner whose
   // latest lock request used `file`, even if that request was cancelled or is still in progress.
   Status Close(FileHandle file);

@@ -135,6 +135,18 @@ std::unexpected<Error> MakeMissingPathError(std::string_view path) {
   return MakeError(ErrorCode::kNotFound, "path={:?} does not exist", path);
 }
 
+Task<Result<OpenedFile>> OpenUnnamedFile(Client& client, const Credentials& caller,
+                                         std::string_view path, int flags, uint32_t mode) {
+  if ((flags & O_ACCMODE) == O_RDONLY || (flags & O_CREAT) != 0) {
+    co_return MakeError(ErrorCode::kInvalidArgument,
+                        "flags={:#o}: O_TMPFILE needs O_WRONLY or O_RDWR, and excludes O_CREAT",
+                        flags);
+  }
+  CO_ASSIGN_OR_RETURN(const pb::Attributes directory,
+                      co_await ResolvePath(client, caller, path, (flags & O_NOFOLLOW) == 0));
+  co_return co_await client.CreateUnnamed(caller, InodeId{directory.inode()}, mode, flags);
+}
+
 }  // namespace
 
 Task<Result<FoundNode>> ResolveNode(Client& client, const Credentials& caller,
@@ -169,6 +181,8 @@ Task<Status> CheckMayOpenExisting(Client& client, const Credentials& caller, Ino
 
 Task<Result<OpenedFile>> OpenPath(Client& client, const Credentials& caller, std::string_view path,
                                   int flags, uint32_t mode) {
+  if ((flags & O_TMPFILE) == O_TMPFILE)
+    co_return co_await OpenUnnamedFile(client, caller, path, flags, mode);
   PathWalker walker(client, caller, path);
   CO_RETURN_IF_ERROR(co_await walker.WalkToLastComponent());
   const bool should_create = (flags & O_CREAT) != 0;

@@ -27,7 +27,7 @@ Task<Result<pb::Attributes>> ResolvePath(Client& client, const Credentials& call
 Task<Result<ParentAndName>> ResolveParent(Client& client, const Credentials& caller,
                                           std::string_view path);
 
-// open(2) for regular files, with O_CREAT, O_EXCL, O_TRUNC and O_NOFOLLOW.
+// open(2) for regular files, with O_CREAT, O_EXCL, O_TRUNC, O_NOFOLLOW and O_TMPFILE.
 Task<Result<OpenedFile>> OpenPath(Client& client, const Credentials& caller, std::string_view path,
                                   int flags, uint32_t mode = 0644);
 

@@ -107,6 +107,7 @@ void AppendRecord(ShardId shard_id, const pb::FeedRecord& record, std::string& o
   if (record.new_parent() != 0) {
     object.AddInteger("new_parent", record.new_parent());
     object.AddText("new_name", record.new_name());
+    if (record.new_inode() != 0) object.AddInteger("new_inode", record.new_inode());
     object.AddInteger("new_entry_shard", ToInteger(GetNewEntryShard(record)));
   }
   if (!record.path().empty()) object.AddText("path", record.path());

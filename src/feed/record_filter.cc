@@ -75,7 +75,7 @@ bool RecordFilter::MatchesSubtree(const pb::FeedRecord& record) const {
     return record.parent() != 0 || !record.has_attributes() || record.attributes().link_count() > 0;
   }
   if (IsInSubtree(record.path(), *subtree_) || HasUnknownPath(record)) return true;
-  return record.type() == pb::FeedRecord::RENAME &&
+  return record.new_parent() != 0 &&
          (IsInSubtree(record.new_path(), *subtree_) || IsInSubtree(*subtree_, record.path()) ||
           IsInSubtree(*subtree_, record.new_path()));
 }

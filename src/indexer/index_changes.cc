@@ -21,8 +21,10 @@ void IndexChanges::AddRecord(ShardId shard_id, const pb::FeedRecord& record) {
   if (record.parent() != 0)
     entries[{record.parent(), record.name()}] = is_removal ? 0 : record.inode();
   // An entry on another shard is changed by that shard's own record, in that shard's order.
-  if (record.new_parent() != 0 && GetNewEntryShard(record) == shard_id)
-    entries[{record.new_parent(), record.new_name()}] = record.inode();
+  if (record.new_parent() != 0 && GetNewEntryShard(record) == shard_id) {
+    entries[{record.new_parent(), record.new_name()}] =
+        record.type() == pb::FeedRecord::EXCHANGE ? record.new_inode() : record.inode();
+  }
 }
 
 void IndexChanges::AddScannedPage(const pb::InodeDump& page) {

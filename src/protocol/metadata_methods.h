@@ -56,6 +56,9 @@ inline constexpr Method<pb::CreateRequest, pb::EntryResponse> kCreate{{330, "Cre
 inline constexpr Method<pb::LinkRequest, pb::EntryResponse> kLink{{331, "Link", kCallers}};
 inline constexpr Method<pb::RemoveRequest, pb::EmptyResponse> kRemove{{332, "Remove", kCallers}};
 inline constexpr Method<pb::RenameRequest, pb::RenameResponse> kRename{{333, "Rename", kCallers}};
+// Rename with is_exchange. A server of 0.2.0 refuses the method, but would ignore the field.
+inline constexpr Method<pb::RenameRequest, pb::RenameResponse> kExchange{
+    {356, "Exchange", kCallers}};
 inline constexpr Method<pb::SetAttributesRequest, pb::InodeResponse> kSetAttributes{
     {334, "SetAttributes", kCallers}};
 // SetAttributes with an allocation. A server of 0.2.0 refuses the method, but would ignore the

@@ -100,7 +100,7 @@ def test_modes_and_flags_are_not_truncated(shared_cluster: Cluster) -> None:
                 call()
 
 
-@pytest.mark.parametrize("flag", [os.O_DIRECTORY, os.O_PATH, os.O_TMPFILE])
+@pytest.mark.parametrize("flag", [os.O_DIRECTORY, os.O_PATH, os.O_TMPFILE | os.O_PATH])
 def test_unsupported_open_flag_truncates_nothing(shared_cluster: Cluster, flag: int) -> None:
     with Client(shared_cluster.config_path) as client:
         with client.open(f"/flag{flag}", "w") as file:

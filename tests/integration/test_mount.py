@@ -245,10 +245,8 @@ def test_unsupported_calls_return_the_errno_for_a_fallback(
             calls.fallocate(file.fileno(), calls.FALLOC_FL_COLLAPSE_RANGE, 0, MIB)
         with expect_unsupported():
             fcntl.ioctl(file, FICLONE, other.fileno())
-    with expect_unsupported():
-        os.open(first, os.O_TMPFILE | os.O_RDWR)
     with pytest.raises(OSError, match=os.strerror(errno.EINVAL)):
-        calls.renameat2(first / "file", first / "other", calls.RENAME_EXCHANGE)
+        calls.renameat2(first / "file", first / "other", calls.RENAME_WHITEOUT)
     assert (first / "file").stat().st_size == 0
 
 

@@ -24,8 +24,10 @@ from harness.quota import assert_usage_matches_walk
 from harness.system_calls import (
     FALLOC_FL_KEEP_SIZE,
     FALLOC_FL_ZERO_RANGE,
+    RENAME_EXCHANGE,
     RENAME_NOREPLACE,
     fallocate,
+    link_descriptor,
     punch_hole,
     renameat2,
 )
@@ -139,14 +141,15 @@ class Operation:
         acl = draw_acl(generator, USER_IDS)
         fallocate_mode = generator.choice([0, FALLOC_FL_KEEP_SIZE])
         fallocate_mode |= generator.choice([0, FALLOC_FL_ZERO_RANGE])
+        unnamed_flags = os.O_TMPFILE | self.flags & ~os.O_CREAT
         held = descriptors.get(self.descriptor_index, 1 << 30)  # The default gives EBADF.
 
         def apply_to_file(flags: int, function: Callable[..., object], *arguments: Any) -> object:
             with open_descriptor(path, flags) as file:
                 return function(file, *arguments), describe_attributes(os.fstat(file))
 
-        def reopen_descriptor() -> None:
-            descriptor = os.open(path, os.O_RDWR | self.flags)
+        def reopen_descriptor(opened_path: Path, flags: int) -> None:
+            descriptor = os.open(opened_path, os.O_RDWR | flags)
             if not stat.S_ISREG(os.fstat(descriptor).st_mode):  # A FIFO is local to a mount.
                 os.close(descriptor)
                 return
@@ -182,12 +185,19 @@ class Operation:
             os.utime(path, ns=(0, offset * 1_000_000_007))
             return path.stat().st_mtime_ns
 
-        def rename_entry() -> None:
+        def rename_entry(flags: int) -> None:
             # For two links of one file, POSIX allows success as well as a permission error.
             with suppress(OSError):
                 if os.path.samestat(path.lstat(), other_path.lstat()):
                     os.seteuid(os.getuid())
-            os.rename(path, other_path)
+            renameat2(path, other_path, flags)
+
+        def publish_unnamed_file() -> object:
+            with open_descriptor(path.parent, os.O_RDWR | unnamed_flags) as file:
+                os.pwrite(file, data, offset)
+                unnamed_attributes = describe_attributes(os.fstat(file))
+                link_descriptor(file, other_path)
+                return unnamed_attributes, describe_attributes(os.fstat(file))
 
         def set_flock_lock() -> None:
             # Whether a refused conversion keeps the old lock is unspecified.
@@ -208,7 +218,9 @@ class Operation:
             "copy_file_range": (3, lambda: apply_to_file(os.O_RDONLY, copy_range)),
             "mmap": (2, lambda: apply_to_file(os.O_RDWR, store_through_mapping)),
             "truncate": (2, lambda: os.truncate(path, offset)),
-            "open": (2, reopen_descriptor),
+            "open": (2, lambda: reopen_descriptor(path, self.flags)),
+            "open_unnamed": (1, lambda: reopen_descriptor(path.parent, unnamed_flags)),
+            "link_unnamed": (2, publish_unnamed_file),
             "pwrite": (3, write_to_held_file),
             "pread": (3, lambda: os.pread(held, size, offset)),
             "fstat": (1, lambda: describe_attributes(os.fstat(held))),
@@ -224,7 +236,8 @@ class Operation:
             "mkfifo": (1, lambda: os.mkfifo(path)),
             "rmdir": (3, lambda: os.rmdir(path)),
             "unlink": (5, lambda: os.unlink(path)),
-            "rename": (5, rename_entry),
+            "rename": (5, lambda: rename_entry(0)),
+            "rename_exchange": (4, lambda: rename_entry(RENAME_EXCHANGE)),
             "rename_noreplace": (2, lambda: renameat2(path, other_path, RENAME_NOREPLACE)),
             "link": (3, lambda: os.link(path, other_path)),
             "symlink": (1, lambda: os.symlink(self.other_path, path)),

@@ -59,6 +59,59 @@ class FileLifecycleWorkload final : public Workload {
   uint64_t last_value_ = 0;
 };
 
+// Writes a file without a name, links it into any directory, and exchanges it with a name that all
+// clients share. That name always exists, and has a whole record.
+class PublicationWorkload final : public Workload {
+ public:
+  explicit PublicationWorkload(Context context)
+      : Workload(context), published_path_(DrawDirectory() + "/published") {}
+
+  Task<Status> CreateFiles(Client& client) override {
+    return WriteFile(client, published_path_, EncodeRecord(0));
+  }
+
+  Task<Status> RunStep(Client& client) override {
+    if (client.map_follower().map().feature_level() < FeatureLevel::kLevel2) co_return {};
+    const uint64_t value = ++last_value_;
+    const std::string path = fmt::format("{}/staged-{}", DrawDirectory(), value);
+    CO_RETURN_IF_ERROR(co_await StageRecord(client, path, value));
+    CO_ASSIGN_OR_RETURN(const std::string staged, co_await ReadFile(client, path));
+    EXPECT_EQ(DecodeRecord(staged), value);
+    CO_RETURN_IF_ERROR(co_await ExecuteOperation(
+        client, GetSuperuser(), RenamePath(path, published_path_, RENAME_EXCHANGE)));
+    CO_ASSIGN_OR_RETURN(const std::string previous, co_await ReadFile(client, path));
+    // An exchange that is applied twice would return `value`.
+    EXPECT_NE(DecodeRecord(previous), value);
+    EXPECT_TRUE(replaced_values_.insert(DecodeRecord(previous)).second) << "value=" << value;
+    CO_RETURN_IF_ERROR(co_await UnlinkPath(client, path));
+    co_return co_await VerifyState(client);
+  }
+
+  Task<Status> VerifyState(Client& client) override {
+    const std::set<uint64_t> replaced_values = replaced_values_;
+    CO_ASSIGN_OR_RETURN(const std::string record, co_await ReadFile(client, published_path_));
+    EXPECT_FALSE(replaced_values.contains(DecodeRecord(record)));
+    co_return {};
+  }
+
+ private:
+  Task<Status> StageRecord(Client& client, std::string path, uint64_t value) {
+    CO_ASSIGN_OR_RETURN(const FileHandle file,
+                        co_await OpenFileHandle(client, DrawDirectory(), O_TMPFILE | O_WRONLY));
+    const absl::Cleanup close_file = [&] { EXPECT_OK(client.Close(file)); };
+    CO_RETURN_IF_ERROR(co_await client.Write(file, 0, Bytes::FromString(EncodeRecord(value))));
+    co_await SleepOccasionally();
+    CO_ASSIGN_OR_RETURN(const auto entry, co_await ResolveParent(client, GetSuperuser(), path));
+    CO_ASSIGN_OR_RETURN(const InodeId inode_id, client.GetInodeId(file));
+    CO_RETURN_IF_ERROR(co_await client.Link(GetSuperuser(), inode_id, entry.parent, entry.name));
+    co_return {};
+  }
+
+  std::string published_path_;
+  uint64_t last_value_ = 0;
+  std::set<uint64_t> replaced_values_;
+};
+
 // Conflicting operations on a few names across shards. fsck and the feed replay check the result.
 class NamespaceWorkload final : public Workload {
  public:
@@ -71,6 +124,7 @@ class NamespaceWorkload final : public Workload {
                                    LinkPath(DrawPath(), DrawPath()),
                                    RenamePath(DrawPath(), DrawPath()),
                                    RenamePath(DrawPath(), DrawPath()),
+                                   RenamePath(DrawPath(), DrawPath(), RENAME_EXCHANGE),
                                    UnlinkPath(DrawPath()),
                                    RemoveDirectory(DrawPath()),
                                    SetAttributes(DrawPath(), "is_mtime_now: true")};
@@ -188,6 +242,7 @@ class LockWorkload final : public Workload {
 
 void AddNamespaceWorkloads(Workload::Context context, Workloads& workloads) {
   workloads.push_back(std::make_unique<FileLifecycleWorkload>(context));
+  workloads.push_back(std::make_unique<PublicationWorkload>(context));
   workloads.push_back(std::make_unique<NamespaceWorkload>(context));
   workloads.push_back(std::make_unique<LockWorkload>(context));
 }

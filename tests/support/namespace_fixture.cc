@@ -27,6 +27,10 @@ class FeedReplica {
     if (type == pb::FeedRecord::RENAME && GetNewEntryShard(record) == shard_id) {
       entries_[record.new_parent()][record.new_name()] = record.inode();
     }
+    if (type == pb::FeedRecord::EXCHANGE && GetNewEntryShard(record) == shard_id) {
+      uint64_t& inode = entries_[record.new_parent()][record.new_name()];
+      EXPECT_EQ(std::exchange(inode, record.new_inode()), record.inode());
+    }
   }
 
   void AddSubtree(const std::string& path, uint64_t inode, NamespaceSnapshot& snapshot) {

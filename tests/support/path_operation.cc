@@ -94,6 +94,10 @@ Task<Status> ExecuteOperation(Client& client, Credentials caller, PathOperation 
   if (operation.type == kRename) {
     CO_ASSIGN_OR_RETURN(const auto destination,
                         co_await ResolveParent(client, caller, operation.argument));
+    if (operation.flags == RENAME_EXCHANGE) {
+      co_return co_await client.Exchange(caller, parent, name, destination.parent,
+                                         destination.name);
+    }
     co_return co_await client.Rename(caller, parent, name, destination.parent, destination.name,
                                      operation.flags != 0);
   }

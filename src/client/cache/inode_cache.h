@@ -63,6 +63,7 @@ class InodeCache {
 
   // Only the recently recorded inodes are known.
   void RecordLastUnlink(InodeId inode_id) { unlinked_inodes_.Store(inode_id, true); }
+  void RecordLink(InodeId inode_id) { unlinked_inodes_.Extract(inode_id); }
   bool IsKnownUnlinked(InodeId inode_id) const {
     return unlinked_inodes_.Find(inode_id).has_value();
   }

@@ -22,17 +22,22 @@ std::invoke_result_t<Sender, const EntryName&> NamespaceWriter::SendToPartition(
 }
 
 Task<Result<NamespaceWriter::CreatedInode>> NamespaceWriter::Create(pb::CreateRequest request) {
-  const auto send = [&](const EntryName& entry) -> Task<Result<CreatedInode>> {
-    PendingMutation mutation(cache_, sessions_.GetSession(entry.directory->id));
-    co_await mutation.LockNames(entry);
-    CO_ASSIGN_OR_RETURN(auto reply, co_await mutation.Send(metadata_methods::kCreate, request));
-    cache_.ApplyEntryChange(*entry.directory, entry.name, reply.message.entry(), reply.stamp);
-    InodeReference inode = cache_.GetInode(InodeId{reply.message.entry().inode()});
-    if (request.should_open_stream() && !reply.message.has_stream())
-      file_writer_.RecordUnclosedFile(inode->id);
-    co_return CreatedInode{.inode = std::move(inode), .reply = std::move(reply)};
-  };
-  co_return co_await SendToPartition(request, send);
+  if (request.is_unnamed()) co_return co_await SendCreate(request, /*entry=*/nullptr);
+  co_return co_await SendToPartition(
+      request, [&](const EntryName& entry) { return SendCreate(request, &entry); });
+}
+
+Task<Result<NamespaceWriter::CreatedInode>> NamespaceWriter::SendCreate(pb::CreateRequest& request,
+                                                                        const EntryName* entry) {
+  PendingMutation mutation(cache_, sessions_.GetSession(InodeId{request.parent()}));
+  if (entry != nullptr) co_await mutation.LockNames(*entry);
+  CO_ASSIGN_OR_RETURN(auto reply, co_await mutation.Send(metadata_methods::kCreate, request));
+  if (entry != nullptr)
+    cache_.ApplyEntryChange(*entry->directory, entry->name, reply.message.entry(), reply.stamp);
+  InodeReference inode = cache_.GetInode(InodeId{reply.message.entry().inode()});
+  if (request.should_open_stream() && !reply.message.has_stream())
+    file_writer_.RecordUnclosedFile(inode->id);
+  co_return CreatedInode{.inode = std::move(inode), .reply = std::move(reply)};
 }
 
 Task<Result<pb::Attributes>> NamespaceWriter::MakeNode(pb::CreateRequest request) {
@@ -55,6 +60,7 @@ Task<Result<pb::Attributes>> NamespaceWriter::Link(pb::LinkRequest request) {
     mutation.DeclareChangedInode(inode);
     CO_ASSIGN_OR_RETURN(const auto reply, co_await mutation.Send(metadata_methods::kLink, request));
     cache_.ApplyEntryChange(*entry.directory, entry.name, reply.message.entry(), reply.stamp);
+    cache_.RecordLink(inode->id);
     co_return co_await GetNewAttributes(*inode, reply.message, GetUid(request));
   };
   co_return co_await SendToPartition(request, send);
@@ -92,14 +98,21 @@ Task<Status> NamespaceWriter::SendRename(pb::RenameRequest& request, const Entry
   PendingMutation mutation(cache_, sessions_.GetSession(source.directory->id));
   co_await mutation.LockNames(source, destination);
   mutation.DeclareMovedTarget(source);
-  if (!request.is_no_replace()) mutation.DeclareRemovedTarget(destination);
-  CO_ASSIGN_OR_RETURN(const auto reply, co_await mutation.Send(metadata_methods::kRename, request));
+  if (request.is_exchange()) {
+    mutation.DeclareMovedTarget(destination);
+  } else if (!request.is_no_replace()) {
+    mutation.DeclareRemovedTarget(destination);
+  }
+  const auto& method =
+      request.is_exchange() ? metadata_methods::kExchange : metadata_methods::kRename;
+  CO_ASSIGN_OR_RETURN(const auto reply, co_await mutation.Send(method, request));
   if (reply.message.is_deferred()) {
     co_return MakeError(ErrorCode::kWouldBlock, "the rename of name={:?} would wait for a shard",
                         source.name);
   }
   if (reply.message.is_unchanged()) co_return {};
-  cache_.ApplyEntryChange(*source.directory, source.name, pb::DirectoryEntry(), reply.stamp);
+  cache_.ApplyEntryChange(*source.directory, source.name, reply.message.exchanged_entry(),
+                          reply.stamp);
   cache_.ApplyEntryChange(*destination.directory, destination.name, reply.message.entry(),
                           reply.stamp);
   co_return {};

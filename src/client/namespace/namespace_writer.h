@@ -36,6 +36,8 @@ class NamespaceWriter {
   // Awaits `send(entry)` with `request` addressed to the partition of its name, again after kMoved.
   template <typename Request, typename Sender>
   std::invoke_result_t<Sender, const EntryName&> SendToPartition(Request& request, Sender send);
+  // `entry` is null for an unnamed file.
+  Task<Result<CreatedInode>> SendCreate(pb::CreateRequest& request, const EntryName* entry);
   Task<Status> SendRename(pb::RenameRequest& request, const EntryName& source,
                           const EntryName& destination);
   Task<Result<pb::Attributes>> CommitAndSendAttributes(InodeReference inode,

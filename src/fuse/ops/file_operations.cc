@@ -152,11 +152,18 @@ Task<Result<OpenedFile>> CreateOrOpenFile(Request& request, InodeId parent, std:
 Task<Status> CreateFile(Request& request, KernelNode parent, std::string name, mode_t mode,
                         fuse_file_info* file_info) {
   const int flags = file_info->flags;
-  request.BeginDirectoryChange(parent);
-  const auto barrier = request.mount().create_barrier.BeginCreate(request, parent, name);
+  const bool is_unnamed = (flags & O_TMPFILE) == O_TMPFILE;  // `name` is then "/".
+  RenameBarrier::Guard barrier;
+  if (!is_unnamed) {
+    request.BeginDirectoryChange(parent);
+    barrier = request.mount().create_barrier.BeginCreate(request, parent, name);
+  }
   if ((mode & S_ISGID) != 0) request.RefreshCaller();  // Only a member of the group keeps the bit.
-  CO_ASSIGN_OR_RETURN(const OpenedFile file,
-                      co_await CreateOrOpenFile(request, parent.inode(), name, mode, flags));
+  CO_ASSIGN_OR_RETURN(
+      const OpenedFile file,
+      co_await (is_unnamed
+                    ? request.client().CreateUnnamed(request.caller(), parent.inode(), mode, flags)
+                    : CreateOrOpenFile(request, parent.inode(), name, mode, flags)));
   const fuse_entry_param entry = MakeFileEntry(request.mount(), parent, name, file.attributes);
   request.mount().kernel_sizes.RecordSize(request, entry.ino, file.attributes.size());
   request.mount().kernel_sizes.RecordChangingThread(entry.ino, request.thread_id(),

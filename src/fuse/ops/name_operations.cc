@@ -251,8 +251,46 @@ Task<Status> RemoveDirectory(Request& request, KernelNode parent, std::string na
                                 });
 }
 
+// The kernel swaps its two entries, even outdated ones, which their next lookups then correct.
+Task<Status> ExchangeEntries(Request& request, DirectoryNodes::Location first,
+                             DirectoryNodes::Location second) {
+  const InodeId parent = KernelNode(first.first).inode();
+  request.BeginDirectoryChange(first.first);
+  ThreadRecord& thread = request.thread();
+  const bool may_restart = !thread.MayBeRestarted();
+  thread.FinishRestartedCall();
+  thread.has_looked_up_destination = false;
+  DirectoryNodes& nodes = request.mount().directory_nodes;
+  // Read first, because a concurrent lookup can already show the result of this request.
+  const std::optional<KernelNode> first_node = nodes.FindNode(first);
+  const std::optional<KernelNode> second_node = nodes.FindNode(second);
+  DirectoryTimeouts& timeouts = request.mount().directory_timeouts;
+  timeouts.BeginRemoval(first);
+  timeouts.BeginRemoval(second);
+  CO_RETURN_IF_ERROR(co_await RenameOrDefer(request, parent, may_restart, [&](bool is_deferrable) {
+    return request.client().Exchange(request.caller(), parent, first.second,
+                                     KernelNode(second.first).inode(), second.second,
+                                     is_deferrable);
+  }));
+  RenameBarrier& barrier = request.mount().rename_barrier;
+  const auto first_guard = co_await barrier.PrepareRenameReply(request.shared_thread(), first);
+  const auto second_guard = co_await barrier.PrepareRenameReply(request.shared_thread(), second);
+  timeouts.RecordMove(first, second);
+  timeouts.RecordMove(second, first);
+  if (!request.Reply(fuse_reply_err, 0)) co_return {};
+  timeouts.EndRemoval(request, first);
+  timeouts.EndRemoval(request, second);
+  nodes.RemoveLocation(first);
+  nodes.RemoveLocation(second);
+  if (first_node) nodes.MoveNode(*first_node, second);
+  if (second_node) nodes.MoveNode(*second_node, first);
+  co_return {};
+}
+
 Task<Status> RenameEntry(Request& request, KernelNode parent, std::string name,
                          KernelNode new_parent, std::string new_name, unsigned flags) {
+  if (flags == RENAME_EXCHANGE)
+    co_return co_await ExchangeEntries(request, {parent.id, name}, {new_parent.id, new_name});
   if ((flags & ~RENAME_NOREPLACE) != 0) {
     co_return MakeError(ErrorCode::kInvalidArgument, "unsupported rename flags={:#x}", flags);
   }

@@ -181,6 +181,9 @@ void RequestDispatcher::RouteRequest(Bytes message, TimePoint now) {
 
 void RequestDispatcher::StartRequest(Bytes message) {
   const fuse_buf buffer{.size = message.size(), .mem = const_cast<char*>(message.data())};
+  // libfuse 3.14 lacks this request. It equals a create whose flags have O_TMPFILE.
+  if (ReadStruct<fuse_in_header>(message, /*offset=*/0).opcode == FUSE_TMPFILE)
+    static_cast<fuse_in_header*>(buffer.mem)->opcode = FUSE_CREATE;
   starting_message_ = std::move(message);
   fuse_session_process_buf(session_, &buffer);
   if (rings_ && ReadStruct<fuse_in_header>(starting_message_, /*offset=*/0).opcode == FUSE_INIT)

@@ -71,6 +71,8 @@ Status FileOperations::CreateFile(Transaction& transaction, RequestContext& requ
   } else {
     GrantOpen(transaction, capabilities_, request, inode, state);
   }
+  if (inode.attributes().link_count() == 0)
+    orphans_.StoreOrphan(transaction, InodeId{inode.attributes().inode()});
   return {};
 }
 
@@ -135,6 +137,12 @@ Status FileOperations::ChangeContent(Transaction& transaction, pb::StoredInode& 
 
 Status FileOperations::HandleLastUnlink(Transaction& transaction, pb::StoredInode& inode) {
   return orphans_.HandleLastUnlink(transaction, inode);
+}
+
+void FileOperations::HandleFirstLink(Transaction& transaction, pb::StoredInode& inode) {
+  inode.clear_is_linkable();
+  inode.clear_last_parent();
+  orphans_.EraseOrphan(transaction, InodeId{inode.attributes().inode()});
 }
 
 std::string FileOperations::IssueWriteToken(InstanceId instance_id, InodeId inode_id) const {

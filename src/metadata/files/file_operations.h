@@ -29,7 +29,8 @@ class FileOperations {
         pool_usage_(pool_usage) {}
 
   // Stores the new regular file `inode` with InodeTable::Store, and fills entry.state, stream and
-  // write_token of `response`. The caller does not call DescribeInode.
+  // write_token of `response`. The caller does not call DescribeInode. A file without a link is
+  // deleted once it is not in use.
   Status CreateFile(Transaction& transaction, RequestContext& request, pb::StoredInode& inode,
                     bool should_open_stream, pb::EntryResponse& response);
 
@@ -46,6 +47,8 @@ class FileOperations {
   // version, and deletes the inode and its content once no client has it open. Fails only with
   // kRetry.
   Status HandleLastUnlink(Transaction& transaction, pb::StoredInode& inode);
+  // Keeps a file that was created without a name beyond its last close. The caller stores `inode`.
+  void HandleFirstLink(Transaction& transaction, pb::StoredInode& inode);
 
   std::string IssueWriteToken(InstanceId instance_id, InodeId inode_id) const;
   // Succeeds if `write_token` was issued to the requester for the file or, if it is empty, the

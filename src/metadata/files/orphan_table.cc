@@ -40,13 +40,29 @@ Status OrphanTable::HandleLastUnlink(Transaction& transaction, pb::StoredInode& 
     return DeleteInode(transaction, inode);
   }
   InodeTable::Store(transaction, inode);
-  transaction.Put(kOrphanPartition, EncodeKey(inode_id), "");
   transaction.OnCommit([this, inode_id] {
     shard_.runtime.ReachTracePoint("file.orphaned");
     kOrphanCount.Increment();
-    AddOrphan(inode_id);
+    // The requester's exempt grant would keep the file for as long as it is cached, open or not.
+    if (auto* readers = capabilities_.FindHolders({pb::CAPABILITY_READ, inode_id})) {
+      for (auto& [instance_id, grant] : *readers) CapabilityTable::RevokeGrant(grant);
+    }
   });
+  StoreOrphan(transaction, inode_id);
   return {};
+}
+
+void OrphanTable::StoreOrphan(Transaction& transaction, InodeId inode_id) {
+  transaction.Put(kOrphanPartition, EncodeKey(inode_id), "");
+  transaction.OnCommit([this, inode_id] { AddOrphan(inode_id); });
+}
+
+void OrphanTable::EraseOrphan(Transaction& transaction, InodeId inode_id) {
+  transaction.Delete(kOrphanPartition, EncodeKey(inode_id));
+  transaction.OnCommit([this, inode_id] {
+    orphan_ids_.erase(inode_id);
+    deferred_ids_.erase(inode_id);
+  });
 }
 
 bool OrphanTable::HasDeferredDeletion() {
@@ -57,10 +73,6 @@ bool OrphanTable::HasDeferredDeletion() {
 void OrphanTable::AddOrphan(InodeId inode_id) {
   orphan_ids_.insert(inode_id);
   ScheduleCheck(inode_id);
-  // The requester's exempt grant would keep the file for as long as it is cached, open or not.
-  if (auto* readers = capabilities_.FindHolders({pb::CAPABILITY_READ, inode_id})) {
-    for (auto& [instance_id, grant] : *readers) CapabilityTable::RevokeGrant(grant);
-  }
 }
 
 void OrphanTable::ScheduleCheck(InodeId inode_id) {
@@ -101,8 +113,7 @@ Task<Status> OrphanTable::DeleteIfUnused(InodeId inode_id) {
     }
     if (!orphan_ids_.contains(inode_id) || capabilities_.IsInUse(inode_id)) return {};
     ASSIGN_OR_RETURN(pb::StoredInode inode, inodes_.Load(transaction, inode_id));
-    transaction.Delete(kOrphanPartition, EncodeKey(inode_id));
-    transaction.OnCommit([this, inode_id] { orphan_ids_.erase(inode_id); });
+    EraseOrphan(transaction, inode_id);
     return DeleteInode(transaction, inode);
   });
 }

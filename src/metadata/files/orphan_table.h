@@ -18,6 +18,9 @@ class OrphanTable {
   Task<Status> LoadOrphans();
   // See FileOperations::HandleLastUnlink.
   Status HandleLastUnlink(Transaction& transaction, pb::StoredInode& inode);
+  // Call after the grants of the transaction that keep the file in use.
+  void StoreOrphan(Transaction& transaction, InodeId inode_id);
+  void EraseOrphan(Transaction& transaction, InodeId inode_id);
   // Returns whether an orphan is kept only because a client has not reported its open files.
   bool HasDeferredDeletion();
   // Deletes each orphan once it is not in use, until it is cancelled.

@@ -21,6 +21,11 @@ namespace {
 
 constexpr Duration kRenameDeferralDelay = 500ms;
 
+void FillEntry(const pb::EntryTarget& target, pb::DirectoryEntry& entry) {
+  entry.set_inode(target.inode());
+  entry.set_file_type(target.file_type());
+}
+
 }  // namespace
 
 NamespaceService::NamespaceService(const ShardContext& context, InodeTable& inodes,
@@ -40,6 +45,7 @@ void NamespaceService::RegisterMethods(const ShardRoutes<NamespaceService>& rout
   routes.Add(metadata_methods::kLink, &NamespaceService::Link);
   routes.Add(metadata_methods::kRemove, &NamespaceService::Remove);
   routes.Add(metadata_methods::kRename, &NamespaceService::Rename);
+  routes.Add(metadata_methods::kExchange, &NamespaceService::Rename);
   routes.Add(metadata_methods::kWaitForShards, &NamespaceService::WaitForShards);
   routes.Add(metadata_methods::kSetAttributes, &NamespaceService::SetAttributes);
   routes.Add(metadata_methods::kAllocate, &NamespaceService::SetAttributes);
@@ -115,6 +121,7 @@ Task<Result<pb::ReadDirectoryResponse>> NamespaceService::ReadDirectory(
 
 Task<Result<pb::EntryResponse>> NamespaceService::Create(CallContext& call,
                                                          pb::CreateRequest& request) {
+  if (request.is_unnamed()) co_return co_await CreateUnnamedFile(call, request);
   Coordinator coordinator =
       BeginOperation(call, request.parent(), request.name(), S_ISDIR(request.mode()));
   std::optional<ShardId> directory_shard;  // Every run of the body must plan the same steps.
@@ -130,14 +137,8 @@ Task<Result<pb::EntryResponse>> NamespaceService::Create(CallContext& call,
                         pb::EntryResponse& response) -> Status {
     pb::DirectoryEntry& entry = *response.mutable_entry();
     const auto write_inode = [&](Transaction& /*transaction*/, pb::StoredInode& inode) -> Status {
-      if (S_ISREG(request.mode())) {
-        RETURN_IF_ERROR(
-            files_.CreateFile(transaction, context, inode, request.should_open_stream(), response));
-        if (!request.should_open_stream()) return {};
-        return UnclosedFiles::RecordChange(transaction, capabilities_, context.instance_id(),
-                                           InodeId{inode.attributes().inode()},
-                                           StreamId{response.stream().stream_id()});
-      }
+      if (S_ISREG(request.mode()))
+        return WriteNewFile(transaction, context, request, inode, response);
       InodeTable::Store(transaction, inode);
       return DescribeInode(transaction, capabilities_, context, inode, *entry.mutable_state());
     };
@@ -151,6 +152,41 @@ Task<Result<pb::EntryResponse>> NamespaceService::Create(CallContext& call,
     return {};
   };
   co_return co_await executor_.ExecuteMutation<pb::EntryResponse>(call, request.header(), body);
+}
+
+Task<Result<pb::EntryResponse>> NamespaceService::CreateUnnamedFile(
+    CallContext& call, const pb::CreateRequest& request) {
+  placement_.CountRequest();
+  QuotaAdmission admission(allowances_);
+  const auto body = [&](Transaction& transaction, RequestContext& context,
+                        pb::EntryResponse& response) -> Status {
+    RETURN_IF_ERROR(context_.RequireFeatureLevel(transaction, FeatureLevel::kLevel2, "O_TMPFILE"));
+    const InodeId directory_id{request.parent()};
+    ASSIGN_OR_RETURN(const auto directory,
+                     inodes_.Find(transaction, directory_id, LockMode::kShared));
+    if (!directory) return MakeRemovedInodeError(directory_id);
+    ASSIGN_OR_RETURN(pb::StoredInode inode,
+                     AdmitUnnamedFile(transaction, request, *directory, admission));
+    pb::Attributes& attributes = *inode.mutable_attributes();
+    attributes.set_inode(
+        ToInteger(InodeTable::AllocateId(transaction, context_.shard_id, attributes.mode())));
+    SetCreationTime(attributes, context_.clock.GenerateTimestamp());
+    response.mutable_entry()->set_inode(attributes.inode());
+    response.mutable_entry()->set_file_type(S_IFREG);
+    return WriteNewFile(transaction, context, request, inode, response);
+  };
+  co_return co_await executor_.ExecuteMutation<pb::EntryResponse>(call, request.header(), body);
+}
+
+Status NamespaceService::WriteNewFile(Transaction& transaction, RequestContext& context,
+                                      const pb::CreateRequest& request, pb::StoredInode& inode,
+                                      pb::EntryResponse& response) {
+  RETURN_IF_ERROR(
+      files_.CreateFile(transaction, context, inode, request.should_open_stream(), response));
+  if (!request.should_open_stream()) return {};
+  return UnclosedFiles::RecordChange(transaction, capabilities_, context.instance_id(),
+                                     InodeId{inode.attributes().inode()},
+                                     StreamId{response.stream().stream_id()});
 }
 
 Task<Result<pb::EntryResponse>> NamespaceService::Link(CallContext& call,
@@ -184,7 +220,7 @@ Task<Result<pb::EmptyResponse>> NamespaceService::Remove(CallContext& call,
 Task<Result<pb::RenameResponse>> NamespaceService::Rename(CallContext& call,
                                                           pb::RenameRequest& request) {
   Coordinator coordinator = BeginOperation(call, request.parent(), request.name());
-  std::optional<pb::EntryTarget> target;
+  std::optional<RenamedEntries> entries;
   std::optional<Status> clock_status;
   bool is_deferred = false;
   const auto collect_clocks = [&]() -> Task<> {
@@ -193,24 +229,35 @@ Task<Result<pb::RenameResponse>> NamespaceService::Rename(CallContext& call,
     is_deferred = !clock_status;
   };
   const auto planner = [&](OperationPlan& plan) -> Status {
-    target.reset();
+    entries.reset();
     if (is_deferred) return {};
-    ASSIGN_OR_RETURN(target, PlanRename(plan, request));
-    if (!target || !S_ISDIR(target->file_type())) return {};
+    if (request.is_exchange()) {
+      RETURN_IF_ERROR(context_.RequireFeatureLevel(plan.transaction(), FeatureLevel::kLevel2,
+                                                   "RENAME_EXCHANGE"));
+    }
+    ASSIGN_OR_RETURN(entries, PlanRename(plan, request));
+    if (!entries ||
+        (!S_ISDIR(entries->destination.file_type()) && !S_ISDIR(entries->source.file_type())))
+      return {};
     if (!clock_status) return plan.transaction().RetryAfter(collect_clocks());
     return *clock_status;
   };
   const auto body = [&](Transaction& transaction, RequestContext& context,
                         pb::RenameResponse& response) -> Status {
     RETURN_IF_ERROR(coordinator.Execute(transaction, context, planner, *response.mutable_header()));
-    response.set_is_unchanged(!target);
+    response.set_is_unchanged(!entries);
     response.set_is_deferred(is_deferred);
-    if (!target) return {};
+    if (!entries) return {};
     pb::DirectoryEntry& entry = *response.mutable_entry();
-    entry.set_inode(target->inode());
-    entry.set_file_type(target->file_type());
+    FillEntry(entries->destination, entry);
     GrantHolder& holder = context.session.grants;
-    capabilities_.EndLookup(transaction, holder, InodeId{request.parent()}, request.name());
+    if (request.is_exchange()) {
+      FillEntry(entries->source, *response.mutable_exchanged_entry());
+      capabilities_.GrantLookup(transaction, holder, InodeId{request.parent()}, request.name(),
+                                *response.mutable_exchanged_entry());
+    } else {
+      capabilities_.EndLookup(transaction, holder, InodeId{request.parent()}, request.name());
+    }
     if (const InodeId new_parent{request.new_parent()}; GetShard(new_parent) == context_.shard_id) {
       capabilities_.GrantLookup(transaction, holder, new_parent, request.new_name(), entry);
     }
@@ -220,7 +267,7 @@ Task<Result<pb::RenameResponse>> NamespaceService::Rename(CallContext& call,
       pb::RenameResponse response,
       co_await executor_.ExecuteMutation<pb::RenameResponse>(call, request.header(), body));
   // Also for a journaled response, whose server may have failed at this point.
-  if (S_ISDIR(response.entry().file_type())) {
+  if (S_ISDIR(response.entry().file_type()) || S_ISDIR(response.exchanged_entry().file_type())) {
     context_.runtime.ReachTracePoint("rename.directory_committed");
     CO_RETURN_IF_ERROR(co_await PublishClock(context_));
   }

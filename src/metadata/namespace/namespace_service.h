@@ -35,6 +35,8 @@ class NamespaceService {
   Task<Result<pb::ReadDirectoryResponse>> ReadDirectory(CallContext& call,
                                                         pb::ReadDirectoryRequest& request);
   Task<Result<pb::EntryResponse>> Create(CallContext& call, pb::CreateRequest& request);
+  Task<Result<pb::EntryResponse>> CreateUnnamedFile(CallContext& call,
+                                                    const pb::CreateRequest& request);
   Task<Result<pb::EntryResponse>> Link(CallContext& call, pb::LinkRequest& request);
   Task<Result<pb::EmptyResponse>> Remove(CallContext& call, pb::RemoveRequest& request);
   Task<Result<pb::RenameResponse>> Rename(CallContext& call, pb::RenameRequest& request);
@@ -44,6 +46,9 @@ class NamespaceService {
   Task<Result<pb::EmptyResponse>> SetXattr(CallContext& call, pb::SetXattrRequest& request);
 
   Status CreateRootIfAbsent(Transaction& transaction);
+  Status WriteNewFile(Transaction& transaction, RequestContext& context,
+                      const pb::CreateRequest& request, pb::StoredInode& inode,
+                      pb::EntryResponse& response);
   Coordinator BeginOperation(const CallContext& call, uint64_t parent, std::string_view name,
                              bool is_subdirectory = false);
 

@@ -339,7 +339,8 @@ Task<Status> QuotaAuthority::AssignTree(pb::Quota quota) {
   const bool should_reset_count = is_removal && shard_.map().rollback_count() > 0;
   bool is_partly_assigned = should_reset_count || (root && root->quota_id() == new_quota_id);
   bool should_audit = false;
-  for (std::optional<uint64_t> rename_count;; is_partly_assigned = true) {
+  std::optional<uint64_t> rename_count;
+  for (;; is_partly_assigned = true) {
     CO_ASSIGN_OR_RETURN(const QuotaDistribution usage, co_await CollectUsage({}));
     if (rename_count == usage.CountUnassignedRenames()) break;
     rename_count = usage.CountUnassignedRenames();
@@ -359,6 +360,9 @@ Task<Status> QuotaAuthority::AssignTree(pb::Quota quota) {
     co_return directory.has_value() && directory->quota_id() == quota.id();
   };
   CO_RETURN_IF_ERROR(co_await assigner.AssignOrphans(is_in_tree));
+  // An unnamed file may have got its name between the last pass and the list of the orphans.
+  CO_ASSIGN_OR_RETURN(const QuotaDistribution final_usage, co_await CollectUsage({}));
+  if (rename_count != final_usage.CountUnassignedRenames()) co_return {};
   Status link_status;
   if (is_removal) {
     // A file that has lost its link in the tree, but has one outside, is found only by a scan.

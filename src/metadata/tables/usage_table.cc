@@ -58,11 +58,9 @@ void ChargeContent(Transaction& transaction, pb::StoredInode& inode) {
   delta.set_bytes(static_cast<int64_t>(attributes.allocated_bytes() - inode.charged_bytes()));
   inode.set_charged_bytes(attributes.allocated_bytes());
   // The stored link count of a split directory is only one term of a sum.
-  if (attributes.link_count() == 0 && attributes.split_count() == 0 &&
-      !inode.is_charged_as_orphan()) {
-    inode.set_is_charged_as_orphan(true);
-    delta.set_orphan_count(1);
-  }
+  const bool is_orphan = attributes.link_count() == 0 && attributes.split_count() == 0;
+  if (is_orphan != inode.is_charged_as_orphan()) delta.set_orphan_count(is_orphan ? 1 : -1);
+  inode.set_is_charged_as_orphan(is_orphan);
   if (delta.bytes() != 0 || delta.orphan_count() != 0)
     ChangeUsage(transaction, inode.quota_id(), delta);
 }

@@ -90,7 +90,11 @@ Status CheckQuotaOfLink(OperationPlan& plan, const pb::StoredInode& file,
   if (file.quota_id() == destination.directory.quota_id()) return {};
   plan.ChangeInode(InodeId{file.attributes().inode()}, /*link_delta=*/1)
       .set_expected_link_parent(file.link().parent());
-  RETURN_IF_ERROR(CheckSameQuota(plan, InodeId{file.link().parent()}, destination));
+  const InodeId directory{file.is_linkable() ? file.last_parent() : file.link().parent()};
+  const Status status = CheckSameQuota(plan, directory, destination);
+  if (file.is_linkable() && HasErrorCode(status, ErrorCode::kNotFound))
+    return MakeNameError(ErrorCode::kCrossDevice, destination, "is under another quota");
+  RETURN_IF_ERROR(status);
   return CountUnassignedRename(plan.transaction());  // With an unlink, it has the same effect.
 }
 
@@ -172,6 +176,82 @@ pb::FeedRecord::Type GetCreationType(uint32_t mode) {
   return S_ISLNK(mode) ? pb::FeedRecord::SYMLINK : pb::FeedRecord::MKNOD;
 }
 
+Result<pb::StoredInode> AdmitNewInode(Transaction& transaction, const pb::CreateRequest& request,
+                                      const pb::StoredInode& directory, QuotaAdmission& admission) {
+  ASSIGN_OR_RETURN(pb::StoredInode inode, MakeNewInode(request, directory));
+  inode.set_quota_id(directory.quota_id());
+  RETURN_IF_ERROR(
+      admission.CheckAllowance(transaction, inode.quota_id(), /*bytes=*/0, /*file_count=*/1));
+  ChargeFiles(transaction, inode.quota_id(), 1);
+  return inode;
+}
+
+// Returns the inode of `source` if `caller` may remove that name.
+Result<pb::StoredInode> ReadForMove(OperationPlan& plan, const pb::Credentials& caller,
+                                    const ResolvedName& source) {
+  ASSIGN_OR_RETURN(auto moved, ReadForRemoval(plan, caller, source, source.is_directory()));
+  if (!moved) return MakeRemovedInodeError(source.inode_id());
+  return *std::move(moved);
+}
+
+// Gives the name `destination` to `moved`, the inode of `source`. Changes no entry.
+Status PlanInodeMove(OperationPlan& plan, const pb::Credentials& caller, const ResolvedName& source,
+                     const ResolvedName& destination, const pb::StoredInode& moved) {
+  const bool is_parent_change = source.is_directory() && source.parent() != destination.parent();
+  if (is_parent_change) RETURN_IF_ERROR(CheckAccess(caller, moved.attributes(), W_OK));
+  RETURN_IF_ERROR(CheckQuotaOfRename(plan, source, destination, moved));
+  pb::InodeStep& step =
+      plan.ChangeInode(source.inode_id(), 0, is_parent_change ? destination.parent() : InodeId{});
+  FillLink(source, *step.mutable_removed_link());
+  FillLink(destination, *step.mutable_added_link());
+  return {};
+}
+
+Status PlanReplacement(OperationPlan& plan, const pb::Credentials& caller,
+                       const ResolvedName& source, const ResolvedName& destination) {
+  ASSIGN_OR_RETURN(const pb::StoredInode moved, ReadForMove(plan, caller, source));
+  std::optional<pb::StoredInode> replaced;
+  if (destination.exists()) {
+    ASSIGN_OR_RETURN(replaced, ReadForRemoval(plan, caller, destination, source.is_directory()));
+  } else {
+    RETURN_IF_ERROR(CheckMayAdd(caller, destination));
+  }
+  RETURN_IF_ERROR(PlanInodeMove(plan, caller, source, destination, moved));
+  if (replaced) RETURN_IF_ERROR(PlanLinkDelta(plan, destination, *replaced, -1));
+  DescribeOperation(plan, pb::FeedRecord::RENAME, source);
+  return {};
+}
+
+Status PlanExchange(OperationPlan& plan, const pb::Credentials& caller, const ResolvedName& first,
+                    const ResolvedName& second) {
+  ASSIGN_OR_RETURN(const pb::StoredInode first_inode, ReadForMove(plan, caller, first));
+  ASSIGN_OR_RETURN(const pb::StoredInode second_inode, ReadForMove(plan, caller, second));
+  RETURN_IF_ERROR(PlanInodeMove(plan, caller, first, second, first_inode));
+  RETURN_IF_ERROR(PlanInodeMove(plan, caller, second, first, second_inode));
+  DescribeOperation(plan, pb::FeedRecord::EXCHANGE, first);
+  plan.record().set_inode(second.target.inode());
+  plan.record().set_new_inode(first.target.inode());
+  return {};
+}
+
+void PlanRenamedEntries(OperationPlan& plan, const ResolvedName& source,
+                        const ResolvedName& destination, const RenamedEntries& entries) {
+  pb::EntryStep& source_step = plan.ChangeEntry(source.partition(), source.name, entries.source);
+  pb::EntryStep& destination_step =
+      plan.ChangeEntry(destination.partition(), destination.name, entries.destination);
+  if (source.parent() == destination.parent() && source.partition() != destination.partition()) {
+    const int delta =
+        (source.is_directory() ? 1 : 0) - (S_ISDIR(entries.source.file_type()) ? 1 : 0);
+    source_step.set_renamed_subdirectory_delta(-delta);
+    destination_step.set_renamed_subdirectory_delta(delta);
+  }
+  pb::FeedRecord& record = plan.record();
+  record.set_new_parent(ToInteger(destination.parent()));
+  if (destination.partition() != destination.parent())
+    record.set_new_entry_shard(ToInteger(GetShard(destination.partition())));
+  record.set_new_name(destination.name.data(), destination.name.size());
+}
+
 }  // namespace
 
 Status CheckSearch(const pb::Credentials& caller, const pb::Attributes& directory,
@@ -190,7 +270,7 @@ Status CheckLinkDelta(const pb::StoredInode& inode, int32_t link_delta) {
   if (S_ISDIR(attributes.mode())) {
     return MakeError(ErrorCode::kNotPermitted, "cannot link directory={}", attributes.inode());
   }
-  if (attributes.link_count() == 0) {
+  if (attributes.link_count() == 0 && !inode.is_linkable()) {
     return MakeError(ErrorCode::kNotFound, "inode={} is unlinked", attributes.inode());
   }
   if (attributes.link_count() >= kMaxLinkCount) {
@@ -200,16 +280,31 @@ Status CheckLinkDelta(const pb::StoredInode& inode, int32_t link_delta) {
   return {};
 }
 
+Result<pb::StoredInode> AdmitUnnamedFile(Transaction& transaction, const pb::CreateRequest& request,
+                                         const pb::StoredInode& directory,
+                                         QuotaAdmission& admission) {
+  if (!S_ISREG(request.mode()) || !request.name().empty()) {
+    return MakeError(ErrorCode::kInvalidArgument, "an unnamed file has mode={:o} and name={:?}",
+                     request.mode(), request.name());
+  }
+  RETURN_IF_ERROR(
+      CheckDirectoryAccess(request.header().credentials(), directory.attributes(), W_OK | X_OK));
+  ASSIGN_OR_RETURN(pb::StoredInode inode,
+                   AdmitNewInode(transaction, request, directory, admission));
+  inode.mutable_attributes()->set_link_count(0);
+  inode.set_last_parent(ToInteger(GetDirectoryId(directory.attributes())));
+  inode.set_is_linkable(request.is_linkable());
+  RETURN_IF_ERROR(transaction.ReserveSpace());
+  return inode;
+}
+
 Status PlanCreate(OperationPlan& plan, const pb::CreateRequest& request, QuotaAdmission& admission,
                   absl::FunctionRef<ShardId(uint32_t depth)> choose_shard) {
   const pb::Credentials& caller = request.header().credentials();
   ASSIGN_OR_RETURN(const auto entry, ResolveName(plan, caller, request.parent(), request.name()));
   RETURN_IF_ERROR(CheckMayAdd(caller, entry));
-  ASSIGN_OR_RETURN(pb::StoredInode inode, MakeNewInode(request, entry.directory));
-  inode.set_quota_id(entry.directory.quota_id());
-  RETURN_IF_ERROR(admission.CheckAllowance(plan.transaction(), inode.quota_id(), /*bytes=*/0,
-                                           /*file_count=*/1));
-  ChargeFiles(plan.transaction(), inode.quota_id(), 1);
+  ASSIGN_OR_RETURN(pb::StoredInode inode,
+                   AdmitNewInode(plan.transaction(), request, entry.directory, admission));
   DescribeOperation(plan, GetCreationType(request.mode()), entry);
   const ShardId shard_id =
       S_ISDIR(request.mode()) ? choose_shard(inode.depth()) : GetShard(entry.partition());
@@ -248,50 +343,30 @@ Status PlanRemove(OperationPlan& plan, const pb::RemoveRequest& request) {
   return {};
 }
 
-Result<std::optional<pb::EntryTarget>> PlanRename(OperationPlan& plan,
-                                                  const pb::RenameRequest& request) {
+Result<std::optional<RenamedEntries>> PlanRename(OperationPlan& plan,
+                                                 const pb::RenameRequest& request) {
   const pb::Credentials& caller = request.header().credentials();
+  const bool is_exchange = request.is_exchange();
   ASSIGN_OR_RETURN(const auto source, ResolveName(plan, caller, request.parent(), request.name()));
   ASSIGN_OR_RETURN(const auto destination,
                    ResolveName(plan, caller, request.new_parent(), request.new_name()));
   RETURN_IF_ERROR(CheckExists(source));
   if (request.is_no_replace()) RETURN_IF_ERROR(CheckAbsent(destination));
+  if (is_exchange) RETURN_IF_ERROR(CheckExists(destination));
   RETURN_IF_ERROR(
       CheckNotAncestor(plan, source, destination.parent(), ErrorCode::kInvalidArgument));
-  RETURN_IF_ERROR(CheckNotAncestor(plan, destination, source.parent(), ErrorCode::kNotEmpty));
+  RETURN_IF_ERROR(
+      CheckNotAncestor(plan, destination, source.parent(),
+                       is_exchange ? ErrorCode::kInvalidArgument : ErrorCode::kNotEmpty));
   RETURN_IF_ERROR(CheckExpectedInode(destination, request.expected_inode()));
   if (source.inode_id() == destination.inode_id()) return std::nullopt;
 
-  ASSIGN_OR_RETURN(const auto moved, ReadForRemoval(plan, caller, source, source.is_directory()));
-  if (!moved) return MakeRemovedInodeError(source.inode_id());
-  std::optional<pb::StoredInode> replaced;
-  if (destination.exists()) {
-    ASSIGN_OR_RETURN(replaced, ReadForRemoval(plan, caller, destination, source.is_directory()));
-  } else {
-    RETURN_IF_ERROR(CheckMayAdd(caller, destination));
-  }
-  const bool is_parent_change = source.is_directory() && source.parent() != destination.parent();
-  if (is_parent_change) RETURN_IF_ERROR(CheckAccess(caller, moved->attributes(), W_OK));
-  RETURN_IF_ERROR(CheckQuotaOfRename(plan, source, destination, *moved));
-  if (replaced) RETURN_IF_ERROR(PlanLinkDelta(plan, destination, *replaced, -1));
-
-  pb::InodeStep& step =
-      plan.ChangeInode(source.inode_id(), 0, is_parent_change ? destination.parent() : InodeId{});
-  FillLink(source, *step.mutable_removed_link());
-  FillLink(destination, *step.mutable_added_link());
-  pb::EntryStep& removal = plan.ChangeEntry(source.partition(), source.name, {});
-  pb::EntryStep& addition =
-      plan.ChangeEntry(destination.partition(), destination.name, source.target);
-  if (source.is_directory() && !is_parent_change && source.partition() != destination.partition()) {
-    removal.set_renamed_subdirectory_delta(-1);
-    addition.set_renamed_subdirectory_delta(1);
-  }
-  DescribeOperation(plan, pb::FeedRecord::RENAME, source);
-  plan.record().set_new_parent(ToInteger(destination.parent()));
-  if (destination.partition() != destination.parent())
-    plan.record().set_new_entry_shard(ToInteger(GetShard(destination.partition())));
-  plan.record().set_new_name(request.new_name());
-  return source.target;
+  RETURN_IF_ERROR(
+      (is_exchange ? PlanExchange : PlanReplacement)(plan, caller, source, destination));
+  RenamedEntries entries{.destination = source.target};
+  if (is_exchange) entries.source = destination.target;
+  PlanRenamedEntries(plan, source, destination, entries);
+  return entries;
 }
 
 }  // namespace epochfs

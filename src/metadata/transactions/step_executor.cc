@@ -166,6 +166,7 @@ Status StepExecutor::ChangeInode(Transaction& transaction, const pb::InodeStep& 
   } else if (attributes.link_count() == 0) {
     RETURN_IF_ERROR(files_.HandleLastUnlink(transaction, inode));
   } else {
+    if (inode.is_linkable()) files_.HandleFirstLink(transaction, inode);
     InodeTable::Store(transaction, inode);
   }
   AddChangedInode(inode.attributes(), record);

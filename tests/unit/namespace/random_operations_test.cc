@@ -20,12 +20,13 @@ std::string DrawPath(RandomSource& random, const NamespaceSnapshot& snapshot,
 PathOperation DrawOperation(RandomSource& random, const NamespaceSnapshot& snapshot) {
   const std::string path = DrawPath(random, snapshot, 0.05);
   const std::string new_path = DrawPath(random, snapshot, 0.8);
-  const uint64_t choice = random.DrawInteger(16);
+  const uint64_t choice = random.DrawInteger(19);
   if (choice < 3) return MakeDirectory(new_path);
   if (choice < 5) return MakeFile(new_path);
   if (choice < 8) return LinkPath(path, new_path);
   if (choice < 9) return UnlinkPath(path);
   if (choice < 11) return RemoveDirectory(path);
+  if (choice >= 16) return RenamePath(path, DrawPath(random, snapshot, 0.05), RENAME_EXCHANGE);
   return RenamePath(path, new_path, choice == 11 ? RENAME_NOREPLACE : 0);
 }
 
@@ -93,19 +94,34 @@ class NamespaceModel {
     if (const int error = CheckParent(new_path)) return error;
     if (!paths_.contains(path)) return ENOENT;
     if (flags == RENAME_NOREPLACE && paths_.contains(new_path)) return EEXIST;
+    if (flags == RENAME_EXCHANGE) return Exchange(path, new_path);
     if (new_path.starts_with(path + "/")) return EINVAL;
     if (path.starts_with(new_path + "/")) return ENOTEMPTY;
     if (paths_.contains(new_path)) {
       if (path == new_path || (!IsDirectory(path) && paths_[path] == paths_[new_path])) return 0;
       if (const int error = RemovePath(new_path, IsDirectory(path))) return error;
     }
+    MoveSubtree(path, new_path);
+    return 0;
+  }
+
+  int Exchange(const std::string& path, const std::string& other_path) {
+    if (!paths_.contains(other_path)) return ENOENT;
+    if (other_path.starts_with(path + "/") || path.starts_with(other_path + "/")) return EINVAL;
+    if (path == other_path) return 0;
+    MoveSubtree(path, "temporary");
+    MoveSubtree(other_path, path);
+    MoveSubtree("temporary", other_path);
+    return 0;
+  }
+
+  void MoveSubtree(const std::string& path, const std::string& new_path) {
     Paths moved = ListDescendants(path);
     moved[path] = paths_[path];
     for (const auto& [old_path, number] : moved) {
       paths_.erase(old_path);
       paths_[new_path + old_path.substr(path.size())] = number;
     }
-    return 0;
   }
 
   Paths paths_ = {{"", kDirectory},
@@ -169,7 +185,7 @@ TEST_P(RandomOperationsTest, LiveAndLaggingConsumersGetThePathOfEachOperation) {
       server->SetWallClockSkew(simulator.random().DrawDuration({-60s, 60s}));
     }
     FeedReaderOptions options{.should_add_paths = true};
-    ASSERT_OK(options.filter.SetTypes("create,mkdir,link,unlink,rmdir,rename,xattr"));
+    ASSERT_OK(options.filter.SetTypes("create,mkdir,link,unlink,rmdir,rename,exchange,xattr"));
     std::map<int64_t, pb::FeedRecord> live_records;
     FeedReader live_reader(fixture.feed_client(), NamespaceFixture::kConsumerName, options);
     TaskScope live_reads;
@@ -182,8 +198,10 @@ TEST_P(RandomOperationsTest, LiveAndLaggingConsumersGetThePathOfEachOperation) {
       if (count % 80 == 0) fixture.InjectRandomFault();
       const PathOperation operation = DrawOperation(simulator.random(), snapshot);
       if (fixture.Execute(operation) != 0) continue;
-      snapshot = fixture.TakeSnapshot();
-      if (operation.type == kRename && snapshot.contains(operation.path)) continue;
+      const NamespaceSnapshot previous = std::exchange(snapshot, fixture.TakeSnapshot());
+      if (operation.type == kRename && snapshot.contains(operation.path) &&
+          snapshot.at(operation.path).inode() == previous.at(operation.path).inode())
+        continue;
       expected_paths.push_back(
           {(operation.type == kLink ? "" : operation.path) + operation.argument});
       const auto& [path, attributes] =

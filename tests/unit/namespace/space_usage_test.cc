@@ -1,8 +1,6 @@
 // The shards' inode counts, and what statfs and a recount make of them and of the quotas.
-#include "map/shard_call.h"
-#include "protocol/quota_methods.h"
 #include "support/client_files.h"
-#include "support/namespace_fixture.h"
+#include "support/quota_admin.h"
 
 namespace epochfs {
 namespace {
@@ -20,14 +18,6 @@ uint64_t GetInodeCount(NamespaceFixture& fixture) {
   return usage.total_file_count - usage.available_file_count;
 }
 
-template <typename Request, typename Response>
-Result<Response> CallAuthority(NamespaceFixture& fixture, const Method<Request, Response>& method,
-                               const Request& request = {}) {
-  ConnectionPool pool(fixture.simulator().driver(), MapServiceFixture::GetKeyring(Role::kAdmin));
-  return fixture.simulator().Run(CallShard(RpcClient(pool), fixture.cluster().follower(),
-                                           kQuotaAuthorityShard, method, request));
-}
-
 // Makes and removes directories in /a until `stopped`. Most are on another shard than /a.
 Task<> ChangeDirectories(NamespaceFixture& fixture, int worker_index, const Event& stopped) {
   for (int index = 0; !stopped.is_set(); ++index) {
@@ -36,16 +26,6 @@ Task<> ChangeDirectories(NamespaceFixture& fixture, int worker_index, const Even
     if (index % 2 == 0)
       CO_ASSERT_OK(co_await ExecuteOperation(fixture.DrawClient(), {}, RemoveDirectory(path)));
   }
-}
-
-void SetQuota(NamespaceFixture& fixture, const std::string& path, int64_t byte_limit,
-              int64_t file_limit) {
-  pb::SetQuotaRequest request;
-  request.set_quota_id(fixture.GetAttributes(path).inode());
-  request.set_byte_limit(byte_limit);
-  request.set_file_limit(file_limit);
-  ASSERT_OK(CallAuthority(fixture, kSetQuota, request));
-  fixture.simulator().RunFor(kCacheDuration);
 }
 
 void WriteBytes(NamespaceFixture& fixture, const std::string& path, size_t size) {
@@ -102,7 +82,7 @@ TEST(SpaceUsageTest, UpgradeCountsTheInodesBesideChangesAndAFailover) {
     fixture.ExpectSuccess({MakeFile(fmt::format("/a/{}", index))});
   SetQuota(fixture, "/a", kNoQuotaLimit, /*file_limit=*/100'000);
   EXPECT_EQ(GetSpaceUsage(fixture, "/").total_file_count, 0U);
-  EXPECT_ERROR(CallAuthority(fixture, kRecountFiles), ErrorCode::kUnsupported);
+  EXPECT_ERROR(CallAsAdmin(fixture, kRecountFiles), ErrorCode::kUnsupported);
 
   uint64_t page_count = 0;
   simulator.AddTracePointObserver([&](SimulatedProcess& process, std::string_view name) {
@@ -116,16 +96,14 @@ TEST(SpaceUsageTest, UpgradeCountsTheInodesBesideChangesAndAFailover) {
     for (int index = 0; index < 1200; index += 7)
       CO_ASSERT_OK(co_await UnlinkPath(fixture.DrawClient(), fmt::format("/a/{}", index)));
   });
-  pb::UpgradeClusterRequest upgrade;
-  upgrade.set_feature_level(ToInteger(FeatureLevel::kLevel2));
-  ASSERT_OK(simulator.Run(fixture.cluster().client().Call(kUpgradeCluster, upgrade)));
+  UpgradeCluster(fixture);
   ASSERT_TRUE(simulator.RunUntil([&] { return page_count >= 5; }));
   stopped.Set();
   simulator.Run(workers.Join());
   simulator.RunFor(1min);
   EXPECT_GT(simulator.GetTracePointCount("split.finished"), 0U);
   EXPECT_EQ(GetInodeCount(fixture), fixture.TakeSnapshot().size());
-  EXPECT_EQ(CallAuthority(fixture, kRecountFiles).value().corrections_size(), 0);
+  EXPECT_EQ(CallAsAdmin(fixture, kRecountFiles).value().corrections_size(), 0);
 }
 
 TEST(SpaceUsageTest, RecountBesideCreationsCorrectsNothing) {
@@ -138,7 +116,7 @@ TEST(SpaceUsageTest, RecountBesideCreationsCorrectsNothing) {
   for (int index = 0; index < 8; ++index) workers.Spawn(ChangeDirectories(fixture, index, stopped));
   for (int index = 0; index < 20; ++index) {
     fixture.simulator().RunFor(20ms);
-    EXPECT_EQ(CallAuthority(fixture, kRecountFiles).value().corrections_size(), 0);
+    EXPECT_EQ(CallAsAdmin(fixture, kRecountFiles).value().corrections_size(), 0);
   }
   stopped.Set();
   fixture.simulator().Run(workers.Join());
