@@ -18,6 +18,7 @@ void AddMapCommand(Command root);
 void AddNodeCommand(Command root);
 void AddPoolCommand(Command root);
 void AddQuotaCommand(Command root);
+void AddUsageCommand(Command root);
 void AddShardCommand(Command root);
 void AddSnapshotCommand(Command root);
 void AddStatusCommand(Command root);

@@ -17,6 +17,7 @@ void AddCommands(Command root) {
   AddKeyCommand(root);
   AddPoolCommand(root);
   AddQuotaCommand(root);
+  AddUsageCommand(root);
   AddSnapshotCommand(root);
   AddNodeCommand(root);
   AddShardCommand(root);

@@ -8,6 +8,7 @@
 #include "inspection/replica_verifier.h"
 #include "inspection/share_checker.h"
 #include "inspection/snapshot_verifier.h"
+#include "inspection/user_totals.h"
 #include "inspection/whole_inode_source.h"
 #include "runtime/for_each.h"
 #include "stream/extent_map.h"
@@ -78,6 +79,7 @@ class Checker {
       : source_(source), report_(report), replicas_(rpc, map_follower, report) {}
 
   Task<Status> CheckAllShards();
+  const std::map<ShardId, UserTotals>& user_totals() const { return user_totals_; }
 
  private:
   // Fails with kStale if the inode is deleted meanwhile.
@@ -88,6 +90,7 @@ class Checker {
   FsckReport& report_;
   ReplicaVerifier replicas_;
   LinkChecker links_;
+  std::map<ShardId, UserTotals> user_totals_;
 };
 
 Task<Status> Checker::CheckAllShards() {
@@ -110,6 +113,7 @@ Task<Status> Checker::CheckInode(InodeId inode_id) {
   const pb::Attributes attributes = page.attributes();
   ++report_.inode_count;
   links_.AddInode(attributes);
+  AddInodeToTotals(attributes, user_totals_[GetShard(inode_id)]);
   for (const uint64_t partition : page.missing_partitions())
     report_.mislinked_inodes.insert(InodeId{partition});
   InodeSummary summary;
@@ -152,6 +156,7 @@ Task<Status> CheckFileSystem(InodeSource& source, const RpcClient& rpc, MapFollo
                              FsckReport& report) {
   Checker checker(source, rpc, map_follower, report);
   CO_RETURN_IF_ERROR(co_await checker.CheckAllShards());
+  CO_RETURN_IF_ERROR(co_await CheckUserTotals(rpc, map_follower, checker.user_totals(), report));
   co_return co_await CheckSharedSegments(rpc, map_follower, report);
 }
 

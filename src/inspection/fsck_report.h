@@ -37,6 +37,8 @@ struct FsckReport {
   std::vector<std::string> problems;
   // The inodes, existing or not, with a problem of their names. See link_repairer.h.
   std::set<InodeId> mislinked_inodes;
+  // The shards whose usage by user is wrong. See user_totals.h.
+  std::set<ShardId> miscounted_shards;
 };
 
 }  // namespace epochfs

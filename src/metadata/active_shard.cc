@@ -19,6 +19,8 @@ void ActiveShard::RegisterMethods(const ShardRoutes<ActiveShard>& routes) {
   NamespaceService::RegisterMethods(routes.Select(&ActiveShard::namespace_service_));
   QuotaService::RegisterMethods(routes.Select(&ActiveShard::quota_service_));
   QuotaAuthority::RegisterMethods(routes.Select(&ActiveShard::quota_authority_));
+  UserUsageService::RegisterMethods(routes.Select(&ActiveShard::user_usage_service_));
+  UserQuotaAuthority::RegisterMethods(routes.Select(&ActiveShard::user_quota_authority_));
   CutService::RegisterMethods(routes.Select(&ActiveShard::cut_service_));
   ExclusionChecker::RegisterMethods(routes.Select(&ActiveShard::exclusion_checker_));
   SnapshotInspector::RegisterMethods(routes.Select(&ActiveShard::snapshot_inspector_));
@@ -38,6 +40,8 @@ Task<Status> ActiveShard::Start() {
   CO_RETURN_IF_ERROR(co_await orphans_.LoadOrphans());
   CO_RETURN_IF_ERROR(co_await namespace_service_.Start());
   CO_RETURN_IF_ERROR(co_await quota_authority_.Start());
+  CO_RETURN_IF_ERROR(co_await user_usage_service_.Start());
+  CO_RETURN_IF_ERROR(co_await user_quota_authority_.Start());
   CO_RETURN_IF_ERROR(co_await snapshot_authority_.Start());
   evictor_.Start();
   background_tasks_.Spawn(monitor_.Run());

@@ -16,6 +16,8 @@
 #include "metadata/quotas/quota_authority.h"
 #include "metadata/quotas/quota_service.h"
 #include "metadata/quotas/space_usage_service.h"
+#include "metadata/quotas/user_quota_authority.h"
+#include "metadata/quotas/user_usage_service.h"
 #include "metadata/sessions/session_monitor.h"
 #include "metadata/snapshots/cut_purger.h"
 #include "metadata/snapshots/cut_service.h"
@@ -86,6 +88,8 @@ class ActiveShard : public ShardServices {
   QuotaService quota_service_{shard_,   inodes_,     capabilities_,
                               orphans_, allowances_, streams_.admitted_writes()};
   QuotaAuthority quota_authority_{shard_};
+  UserUsageService user_usage_service_{shard_, inodes_.locks(), allowances_};
+  UserQuotaAuthority user_quota_authority_{shard_};
   SpaceUsageService space_usage_service_{shard_, executor_, pool_usage_, quota_authority_.quotas()};
   FeedService feed_service_{shard_, [this] { return inodes_.locks().ApplyDecisions({}); }};
   CutService cut_service_{shard_, cuts_, sessions_, capabilities_.holder_checks(),

@@ -1,4 +1,4 @@
-// The methods for quotas on directory trees. proto/quota.proto has their contracts.
+// The methods for quotas on directory trees and on users. proto/quota.proto has their contracts.
 #pragma once
 
 #include "base/ids.h"
@@ -10,6 +10,12 @@ namespace epochfs {
 inline constexpr ShardId kQuotaAuthorityShard = GetShard(kRootInodeId);
 inline constexpr int64_t kNoQuotaLimit = int64_t{1} << 62;
 
+// No inode id has this bit.
+inline constexpr uint64_t kUserQuotaFlag = uint64_t{1} << 63;
+constexpr uint64_t MakeUserQuotaId(uint32_t uid) { return kUserQuotaFlag | uid; }
+constexpr bool IsUserQuota(uint64_t quota_id) { return (quota_id & kUserQuotaFlag) != 0; }
+constexpr uint32_t GetQuotaUid(uint64_t quota_id) { return static_cast<uint32_t>(quota_id); }
+
 // Served by the authority.
 inline constexpr Method<pb::SetQuotaRequest, pb::EmptyQuotaResponse> kSetQuota{
     {430, "SetQuota", Role::kAdmin}};
@@ -19,8 +25,25 @@ inline constexpr Method<pb::RequestAllowanceRequest, pb::RequestAllowanceRespons
     kRequestAllowance{{432, "RequestAllowance", Role::kServer}};
 inline constexpr Method<pb::RecountFilesRequest, pb::RecountFilesResponse> kRecountFiles{
     {438, "RecountFiles", Role::kAdmin}};
+inline constexpr Method<pb::SetQuotaRequest, pb::EmptyQuotaResponse> kSetUserQuota{
+    {439, "SetUserQuota", Role::kAdmin}};
+inline constexpr Method<pb::UserQuotaRequest, pb::ListUserQuotasResponse> kListUserQuotas{
+    {440, "ListUserQuotas", Role::kAdmin}};
+inline constexpr Method<pb::RequestAllowanceRequest, pb::RequestAllowanceResponse>
+    kRequestUserAllowance{{441, "RequestUserAllowance", Role::kServer}};
+inline constexpr Method<pb::UserQuotaRequest, pb::LimitedUsers> kGetLimitedUsers{
+    {442, "GetLimitedUsers", Role::kServer}};
+
+// Served by every shard.
+inline constexpr Method<pb::ListUserUsageRequest, pb::ListUserUsageResponse> kListUserUsage{
+    {444, "ListUserUsage", Role::kAdmin | Role::kServer}};
+inline constexpr Method<pb::VerifyUserUsageRequest, pb::VerifyUserUsageResponse> kVerifyUserUsage{
+    {445, "VerifyUserUsage", Role::kAdmin | Role::kServer}};
 
 // Called by the authority.
+// Returns once the shard has stored the result of a new call of GetLimitedUsers.
+inline constexpr Method<pb::UserQuotaRequest, pb::EmptyQuotaResponse> kRefreshLimitedUsers{
+    {443, "RefreshLimitedUsers", Role::kServer}};
 inline constexpr Method<pb::CollectUsageRequest, pb::CollectUsageResponse> kCollectUsage{
     {433, "CollectUsage", Role::kServer}};
 inline constexpr Method<pb::SetAllowancesRequest, pb::EmptyQuotaResponse> kSetAllowances{

@@ -9,7 +9,7 @@ from checker.linearizability import is_indeterminate
 
 # A record's type, its name or xattr_name, and its new_name or xattr_value.
 Change = tuple[str, str, str | None]
-CHANGE_TYPES = {"create", "mkdir", "symlink", "link", "unlink", "rmdir", "rename", "xattr"}
+CHANGE_TYPES = set("create mkdir symlink link unlink rmdir rename exchange xattr".split())
 
 
 def check_feed_sequence(
@@ -51,14 +51,17 @@ def list_changes(operation: Operation) -> list[Change]:
             return [("create", name, None)]
         case _, "hard_link":
             return [("link", name, None)]
+        case _, "link" if operation.variant == "unnamed":
+            return [("link", name, None)]
         case _, "link":
             return [("create", temporary_name, None), ("link", name, None)]
         case _, "replace":
             return [("create", temporary_name, None), ("rename", temporary_name, name)]
         case _, "unlink":
             return [("unlink", name, None)]
-        case _, "rename" | "rename_exclusive":
-            return [("rename", get_file_name(operation.key, operation.source_index), name)]
+        case _, "rename" | "rename_exclusive" | "exchange":
+            source_name = get_file_name(operation.key, operation.source_index)
+            return [(operation.kind.removesuffix("_exclusive"), source_name, name)]
     return []
 
 
@@ -148,13 +151,19 @@ def replay_entries(
             if record["type"] in ("unlink", "rmdir", "rename"):
                 if entries.pop(key, None) != record["inode"]:
                     yield f"the record removes an entry that the feed has not added: {record}"
+            elif record["type"] == "exchange":
+                if entries.get(key) != record["new_inode"]:
+                    yield f"the record exchanges an entry that the feed has not added: {record}"
+                entries[key] = record["inode"]
             else:
                 if key in entries and record["type"] != "entry_add":
                     yield f"the record adds an entry that the feed has not removed: {record}"
                 entries[key] = record["inode"]
         is_local = record.get("new_entry_shard") == record.get("shard")
         if record.get("new_parent") in local_parents and is_local:
-            entries[record["new_parent"], record["new_name"]] = record["inode"]
+            entries[record["new_parent"], record["new_name"]] = record.get(
+                "new_inode", record["inode"]
+            )
 
 
 def check_feed_replay(

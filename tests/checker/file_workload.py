@@ -38,9 +38,9 @@ DATA_KEY = KeyType(
     "file", "link append append append overwrite truncate punch read read read stat".split(), False
 )
 LOG_KEY = KeyType("file", ["append"] * 16 + "overwrite truncate punch read stat".split(), False)
-NAME_KEY = KeyType("file", "link replace rename rename unlink read read".split(), True)
+NAME_KEY = KeyType("file", "link replace rename rename exchange unlink read read".split(), True)
 XATTR_KEY = KeyType("xattr", "link replace unlink read read list".split(), True)
-DIRECTORY_KEY = KeyType("directory", "link rename rename unlink read read".split(), True)
+DIRECTORY_KEY = KeyType("directory", "link rename rename exchange unlink read read".split(), True)
 EXCLUSIVE_KEY = KeyType("file", "create link rename_exclusive unlink read stat".split(), True)
 INODE_KINDS = "hard_link unlink unlink unlink append append overwrite truncate chmod read stat"
 INODE_KEY = KeyType("inode", INODE_KINDS.split(), True)
@@ -87,7 +87,11 @@ class FileWorkload:
     """Each method that takes `client` runs in a thread for each client. A key that is no longer
     used stays unchanged until the final reads."""
 
-    def __init__(self, factories: Sequence[CallerFactory], prefix: str, log: OperationLog) -> None:
+    def __init__(
+        self, factories: Sequence[CallerFactory], prefix: str, log: OperationLog, is_upgraded: bool
+    ) -> None:
+        """O_TMPFILE and RENAME_EXCHANGE need `is_upgraded`, which means feature level 2."""
+        self._is_upgraded = is_upgraded
         # Calls on shared keys, by client. A killed mount has no entry.
         self.completed_counts = dict.fromkeys(range(len(factories)), 0)
         self._caller_factories = factories
@@ -191,9 +195,13 @@ class FileWorkload:
         self, client: int, key_suffix: str, key_type: KeyType, generator: random.Random
     ) -> Operation:
         kind = generator.choice(key_type.kinds)
+        if kind == "exchange" and not self._is_upgraded:
+            kind = "rename"
         operation = self._make_operation(client, key_suffix, key_type, kind)
         operation.block_index = generator.randint(0, MAX_BLOCK_INDEX)
         operation.variant = generator.choice(VARIANTS_BY_KIND.get(kind, [""]))
+        if (key_type.object_type, kind) == ("file", "link") and self._is_upgraded:
+            operation.variant = generator.choice(["", "unnamed"])
         if operation.variant == "open":
             operation.block_index = 0
         if key_type.changes_names:

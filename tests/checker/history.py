@@ -34,7 +34,7 @@ class Operation:
     start_ns: int
     end_ns: int | None = None  # None if the call never returned.
     name_index: int = 0
-    source_index: int = 0  # For "rename".
+    source_index: int = 0  # For "rename" and "exchange".
     tokens: list[str] | None = None  # The blocks that "read" returned. See also listing_workload.
     error: str | None = None  # An errno name.
     object_type: str = "file"  # "entry" in listing_workload; otherwise see system_calls.

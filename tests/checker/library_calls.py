@@ -21,7 +21,8 @@ class LibraryCaller(SystemCaller):
 
     def supports_operation(self, operation: Operation) -> bool:
         is_fchmod = (operation.object_type, operation.kind) == ("inode", "chmod")
-        return not is_fchmod and operation.kind not in ("punch", "hard_link")
+        needs_descriptor_call = is_fchmod or operation.variant == "unnamed"
+        return not needs_descriptor_call and operation.kind not in ("punch", "hard_link")
 
     def needs_descriptor(self, operation: Operation) -> bool:
         uses_file = operation.object_type == "inode" and operation.kind in DESCRIPTOR_KINDS
@@ -40,6 +41,8 @@ class LibraryCaller(SystemCaller):
                 self._access_xattr(operation, f"user.{path.name}")
             case _, "rename" | "rename_exclusive":
                 client.rename(source_path, path, replace=operation.kind == "rename")
+            case _, "exchange":
+                client.exchange(source_path, path)
             case _, "list":
                 require_name(path.name, list(client.scandir(path.parent)))
             case "file" | "inode", _:

@@ -76,7 +76,7 @@ def apply_operation(state: State, operation: Operation) -> tuple[State, str | No
             files[index], files[INODE_INDEX] = (), (operation.token,)
         case "link" | "replace":
             files[index] = (operation.token,)
-        case "rename" | "rename_exclusive" if files[operation.source_index] is None:
+        case "rename" | "rename_exclusive" | "exchange" if files[operation.source_index] is None:
             return state, "ENOENT"
         case "rename" if operation.object_type == "directory" and content is not None:
             return state, "EEXIST"
@@ -86,6 +86,8 @@ def apply_operation(state: State, operation: Operation) -> tuple[State, str | No
             files[index], files[operation.source_index] = files[operation.source_index], None
         case _ if content is None:
             return state, "ENOENT"
+        case "exchange":
+            files[index], files[operation.source_index] = files[operation.source_index], content
         case "unlink" if is_nested and files[index + 1] is not None:
             return state, "EEXIST"
         case "unlink":

@@ -15,7 +15,7 @@ from checker.history import FEED_FILE, OPERATIONS_FILE, SCAN_FILE, START_FILE, S
 from checker.listing_workload import ListingWorkload
 from checker.lock_workload import LockWorkload
 from checker.operation_log import OperationLog
-from checker.system_calls import CallerFactory, SystemCaller
+from checker.system_calls import CallerFactory, SystemCaller, supports_unnamed_files
 from harness import wait_until
 
 DEFAULT_STABLE_ENTRY_COUNT = 600  # Too many for a client to cache the whole directory.
@@ -66,7 +66,8 @@ class Recorder:
         self._log = OperationLog(history_directory)
         start = {"prefix": self._prefix, "client_count": len(factories)}
         (history_directory / START_FILE).write_text(json.dumps(start))
-        self._files = FileWorkload(factories, self._prefix, self._log)
+        is_upgraded = all(map(supports_unnamed_files, mount_paths))
+        self._files = FileWorkload(factories, self._prefix, self._log, is_upgraded)
         completed_counts = self._files.completed_counts
         self._locks = LockWorkload(mount_paths, self._prefix, self._log, completed_counts)
         self._listings = ListingWorkload(mount_paths, self._prefix, self._log, stable_entry_count)

@@ -11,6 +11,7 @@
 | Kind        | Variant   | System call                    |
 | "append"    | "flag"    | pwritev2 with RWF_APPEND       |
 | "append"    | "aio"     | io_submit with RWF_APPEND      |
+| "link"      | "unnamed" | linkat of a file of O_TMPFILE  |
 | "overwrite" | "aio"     | io_submit                      |
 | "stat"      | "seek"    | lseek with SEEK_END            |
 | "truncate"  | "open"    | open with O_TRUNC              |
@@ -33,6 +34,7 @@ from checker.history import (
 )
 from checker.linearizability import DESCRIPTOR_KINDS, INITIAL_MODE
 from harness.system_calls import (
+    RENAME_EXCHANGE,
     RENAME_NOREPLACE,
     link_descriptor,
     punch_hole,
@@ -41,12 +43,21 @@ from harness.system_calls import (
 )
 
 CREATION_FLAGS = os.O_WRONLY | os.O_CREAT | os.O_EXCL
+UNNAMED_FLAGS = os.O_WRONLY | os.O_TMPFILE
 MAX_READ_SIZE = 1_000_000  # Above every file's size, and below the limit of one FUSE request.
 
 
 def require_name(name: str, names: list[str]) -> None:
     if name not in names:
         raise OSError(errno.ENOENT, f"the listing lacks name={name}")
+
+
+def supports_unnamed_files(mount_path: Path) -> bool:
+    try:
+        os.close(os.open(mount_path, UNNAMED_FLAGS))
+    except OSError as error:
+        return error.errno != errno.EOPNOTSUPP
+    return True
 
 
 class SystemCaller:
@@ -91,6 +102,8 @@ class SystemCaller:
                 os.rename(source_path, path)
             case _, "rename_exclusive":
                 renameat2(source_path, path, RENAME_NOREPLACE)
+            case _, "exchange":
+                renameat2(source_path, path, RENAME_EXCHANGE)
             case _, "list":
                 require_name(path.name, os.listdir(path.parent))
             case "directory", _:
@@ -149,6 +162,13 @@ class SystemCaller:
                 punch_hole(self._open_file(operation, path, os.O_WRONLY), offset, BLOCK_SIZE)
             case "create":
                 os.close(os.open(path, CREATION_FLAGS, INITIAL_MODE))
+            case "link" if operation.variant == "unnamed":
+                descriptor = os.open(temporary_path.parent, UNNAMED_FLAGS, INITIAL_MODE)
+                self._descriptors[operation.key, temporary_path, UNNAMED_FLAGS] = descriptor
+                # Without a record that has the prefix, feed_filter would drop the file's records.
+                os.setxattr(descriptor, f"user.{self._prefix}.unnamed", b"")
+                os.write(descriptor, block)
+                link_descriptor(descriptor, path)
             case "link" | "replace":
                 os.write(self._open_file(operation, temporary_path, CREATION_FLAGS), block)
                 if operation.kind == "link":

@@ -20,7 +20,7 @@ import pytest
 from harness import Cluster
 from harness.acl import ACCESS_ACL, DEFAULT_ACL, draw_acl, read_acls
 from harness.kernel import KERNEL_VERSION, SUPPORTS_SHARED_MAPPINGS
-from harness.quota import assert_usage_matches_walk
+from harness.quota import assert_usage_matches_walk, assert_user_usage_matches_walk
 from harness.system_calls import (
     FALLOC_FL_KEEP_SIZE,
     FALLOC_FL_ZERO_RANGE,
@@ -309,6 +309,8 @@ def test_mounts_match_a_local_directory(
         directory.chmod(0o777)
     if uses_acls:
         shared_cluster.run("quota", "set", mounted_directories[0].name, "--bytes", "64MiB")
+    user_limit = "1GiB" if seed % 2 == 1 else "none"
+    shared_cluster.run("quota", "set", "--user", USER_IDS[0], "--bytes", user_limit)
     generator = random.Random(seed)
     mount_descriptors: Descriptors = {}
     local_descriptors: Descriptors = {}
@@ -327,6 +329,7 @@ def test_mounts_match_a_local_directory(
         assert describe_tree(directory) == describe_tree(local_directory)
     if uses_acls:
         assert_usage_matches_walk(shared_cluster, mounted_directories[0])
+    assert_user_usage_matches_walk(shared_cluster, mounted_directories[0].parent)
     # The run must not consist of trivial failures.
     assert len(names_by_status["OK"]) >= len(operation.list_functions(Path(), {})) - 2
     assert names_by_status.keys() >= {"ENOENT", "EEXIST", "ENOTDIR", "EISDIR", "ENODATA"}

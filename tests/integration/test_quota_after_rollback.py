@@ -9,9 +9,15 @@ import shutil
 import pytest
 
 from harness import Cluster
-from harness.quota import assert_usage_matches_walk, get_quota
+from harness.quota import (
+    assert_usage_matches_walk,
+    assert_user_usage_matches_walk,
+    get_quota,
+    get_user_usage,
+)
 from test_cluster_identity import MINIMAL_CLUSTER_OPTIONS
 from test_fsck_repair import lose_added_shard
+from test_quotas import repeat_until_quota
 
 FILE_LIMIT = 40
 
@@ -64,4 +70,19 @@ def test_repair_alone_corrects_the_file_count(unstarted_cluster: Cluster, parent
         shutil.rmtree(mount / "lost+found")
     tree = mount / "tree"
     assert get_quota(cluster, tree)["used_files"] == len(list(tree.iterdir()))
+    assert_user_usage_matches_walk(cluster, mount.path)
     assert "Changed" not in cluster.run("fsck", "--repair").stderr
+
+
+def test_user_limit_holds_on_every_shard_after_a_rollback(unstarted_cluster: Cluster) -> None:
+    cluster = unstarted_cluster
+    cluster.start_all(*MINIMAL_CLUSTER_OPTIONS)
+    with lose_added_shard(cluster) as client:
+        cluster.run("quota", "set", "--user", 0, "--files", FILE_LIMIT)
+        for index in range(16):
+            client.mkdir(f"/{index}")
+    cluster.run("fsck", "--repair")
+    mount = cluster.mount()
+    repeat_until_quota(lambda index: (mount / f"new-{index}").mkdir())
+    assert get_user_usage(cluster) == {0: (0, FILE_LIMIT)}
+    assert_user_usage_matches_walk(cluster, mount.path)

@@ -15,7 +15,7 @@ import pytest
 
 from epochfs import Client
 from harness import Cluster, wait_until
-from harness.quota import assert_usage_matches_walk
+from harness.quota import assert_usage_matches_walk, assert_user_usage_matches_walk
 from stored_cluster import (
     ARCHIVE_DIRECTORY,
     CONSUMER_NAME,
@@ -188,6 +188,14 @@ def test_quota_counts_a_stored_tree(cluster: Cluster) -> None:
     cluster.start_all()
     cluster.run("quota", "set", "/", "--bytes", "1GiB")
     assert_usage_matches_walk(cluster, cluster.mount().path)
+
+
+def test_upgrade_counts_the_stored_usage_by_user(cluster: Cluster) -> None:
+    cluster.start_all()
+    for arguments in (["usage"], ["quota", "set", "--user", "0", "--files", "1"]):
+        assert "cluster upgrade" in cluster.run(*arguments, check=False).stderr
+    cluster.run("cluster", "upgrade")
+    assert_user_usage_matches_walk(cluster, cluster.mount().path)
 
 
 def test_stored_cluster_starts_after_its_lost_server_key_is_replaced(

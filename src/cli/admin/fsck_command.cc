@@ -10,6 +10,7 @@
 #include "client/paths.h"
 #include "inspection/fsck.h"
 #include "inspection/link_repairer.h"
+#include "inspection/user_totals.h"
 #include "map/map_follower.h"
 #include "map/shard_call.h"
 #include "protocol/inspection_methods.h"
@@ -151,6 +152,17 @@ Task<Status> RepairQuotas(const RpcClient& rpc, MapFollower& follower) {
   co_return {};
 }
 
+Task<Status> RepairUserTotals(const RpcClient& rpc, MapFollower& follower,
+                              const std::set<ShardId>& shard_ids) {
+  for (const ShardId shard_id : shard_ids) {
+    CO_ASSIGN_OR_RETURN(const auto differences,
+                        co_await VerifyUserTotals(rpc, follower, shard_id, /*should_repair=*/true));
+    for (const std::string& difference : differences)
+      fmt::print(stderr, "Corrected: {}\n", difference);
+  }
+  co_return {};
+}
+
 Task<Status> RunFsck(AdminConnection& connection, const FsckArguments& arguments) {
   if (!arguments.accepted_path.empty())
     co_return co_await RunWithClient<FsckArguments, AcceptLostWrites>(connection, arguments);
@@ -163,9 +175,14 @@ Task<Status> RunFsck(AdminConnection& connection, const FsckArguments& arguments
   TaskScope progress;
   progress.Spawn(PrintProgress(rpc.runtime(), report));
   CO_RETURN_IF_ERROR(co_await CheckFileSystem(source, rpc, follower, report));
-  if (arguments.should_repair && !report.mislinked_inodes.empty()) {
+  if (arguments.should_repair &&
+      (!report.mislinked_inodes.empty() || !report.miscounted_shards.empty())) {
     const RepairArguments repair{source, report.mislinked_inodes};
-    CO_RETURN_IF_ERROR((co_await RunWithClient<RepairArguments, RepairNames>(connection, repair)));
+    if (!repair.inode_ids.empty()) {
+      CO_RETURN_IF_ERROR(
+          (co_await RunWithClient<RepairArguments, RepairNames>(connection, repair)));
+    }
+    CO_RETURN_IF_ERROR(co_await RepairUserTotals(rpc, follower, report.miscounted_shards));
     report = {};
     CO_RETURN_IF_ERROR(co_await CheckFileSystem(source, rpc, follower, report));
   }
@@ -186,7 +203,8 @@ void AddFsckCommand(Command root) {
   fsck.AddJsonFlag(&arguments.is_json);
   fsck.AddFlag("--repair", &arguments.should_repair,
                "Remove names without inodes, link inodes without names into /lost+found, correct "
-               "link counts, parents and the file counts of quotas, and check again");
+               "link counts, parents, the file counts of quotas and the usage by user, and check "
+               "again");
   fsck.AddOption("--accept-loss", &arguments.accepted_path,
                  "Instead of checking, make this file readable although it may lack writes");
 }

@@ -6,6 +6,7 @@
 
 #include "base/size.h"
 #include "cli/admin/admin_client.h"
+#include "cli/admin/usage_command.h"
 #include "cli/commands.h"
 #include "cli/output.h"
 #include "protocol/quota_methods.h"
@@ -21,6 +22,7 @@ using QuotaEntry = pb::ListQuotasResponse::Entry;
 struct SetArguments {
   std::string config_path;
   std::string path;
+  std::string user;
   std::string byte_limit;
   std::string file_limit;
 };
@@ -52,17 +54,20 @@ Result<int64_t> ParseLimit(const std::string& text,
   return MakeError(ErrorCode::kInvalidArgument, "the limit {:?} must be below 2^62", text);
 }
 
+uint64_t GetQuotaId(const QuotaEntry& entry) { return entry.quota().id(); }
+
 std::string_view GetStateName(const pb::Quota& quota) {
   if (quota.state() == pb::Quota::ACTIVE) return "active";
   return quota.state() == pb::Quota::COUNTING ? "counting" : "removing";
 }
 
 void PrintQuotasAsText(const std::vector<QuotaEntry>& entries) {
-  Table rows = {{"PATH", "USED", "LIMIT", "FILES", "FILE LIMIT", "STATE"}};
+  Table rows = {{"PATH OR USER", "USED", "LIMIT", "FILES", "FILE LIMIT", "STATE"}};
   for (const QuotaEntry& entry : entries) {
     const pb::Quota& quota = entry.quota();
     rows.push_back(
-        {entry.path(), FormatSize(entry.usage().bytes()),
+        {IsUserQuota(quota.id()) ? FormatUser(GetQuotaUid(quota.id())) : entry.path(),
+         FormatSize(entry.usage().bytes()),
          quota.byte_limit() == kNoQuotaLimit ? "none" : FormatSize(quota.byte_limit()),
          std::to_string(entry.usage().file_count()),
          quota.file_limit() == kNoQuotaLimit ? "none" : std::to_string(quota.file_limit()),
@@ -95,6 +100,10 @@ void PrintQuotasAsJson(const std::vector<QuotaEntry>& entries) {
                       {"used_files", entry.usage().file_count()},
                       {"quota_files", convert_limit(entry.quota().file_limit())},
                       {"state", GetStateName(entry.quota())}});
+    if (IsUserQuota(entry.quota().id())) {
+      output.back().update(
+          {{"path", nullptr}, {"inode", nullptr}, {"uid", GetQuotaUid(entry.quota().id())}});
+    }
     if (!entry.quota().outside_link().empty())
       output.back()["outside_link"] = entry.quota().outside_link();
   }
@@ -128,8 +137,53 @@ Status CheckRemovalWasRequested(const pb::SetQuotaRequest& request,
                        : "it was refused or removed meanwhile; repeat the command");
 }
 
+Task<Result<std::vector<QuotaEntry>>> ListUserQuotas(AdminConnection& connection, Client& client) {
+  std::vector<QuotaEntry> entries;
+  if (client.map_follower().map().feature_level() < FeatureLevel::kLevel2) co_return entries;
+  CO_ASSIGN_OR_RETURN(const auto response,
+                      co_await CallAuthority(connection, client, kListUserQuotas));
+  if (response.quotas().empty()) co_return entries;
+  CO_ASSIGN_OR_RETURN(UserTotals totals,
+                      co_await WaitForUserTotals(connection, client.map_follower()));
+  for (const pb::Quota& quota : response.quotas()) {
+    const pb::UserUsage& total = totals[GetQuotaUid(quota.id())];
+    QuotaEntry& entry = entries.emplace_back();
+    *entry.mutable_quota() = quota;
+    entry.mutable_usage()->set_bytes(total.bytes());
+    entry.mutable_usage()->set_file_count(total.file_count());
+    entry.mutable_usage()->set_reserved_bytes(total.reserved_bytes());
+  }
+  co_return entries;
+}
+
+Task<Status> SetUserLimits(AdminConnection& connection, Client& client, pb::SetQuotaRequest request,
+                           const std::string& user) {
+  CO_ASSIGN_OR_RETURN(const uint32_t uid, ParseUser(user));
+  CO_RETURN_IF_ERROR(CheckFeatureLevel(client.map_follower().map().feature_level(),
+                                       FeatureLevel::kLevel2, "a quota by user"));
+  request.set_quota_id(MakeUserQuotaId(uid));
+  CO_RETURN_IF_ERROR(co_await CallAuthority(connection, client, kSetUserQuota, request));
+  while (true) {
+    CO_ASSIGN_OR_RETURN(const auto entries, co_await ListUserQuotas(connection, client));
+    const auto entry = std::ranges::find(entries, request.quota_id(), GetQuotaId);
+    if (entry == entries.end()) {
+      fmt::print("User {} has no quota\n", FormatUser(uid));
+      co_return {};
+    }
+    if (entry->quota().state() == pb::Quota::ACTIVE) {
+      PrintQuotasAsText({*entry});
+      co_return {};
+    }
+    co_await connection.rpc().runtime().Sleep(kPollInterval);
+  }
+}
+
 Task<Status> RunSet(AdminConnection& connection, Client& client, const SetArguments& arguments) {
+  if (arguments.path.empty() == arguments.user.empty())
+    co_return MakeError(ErrorCode::kInvalidArgument, "exactly one of PATH and --user is required");
   CO_ASSIGN_OR_RETURN(pb::SetQuotaRequest request, ParseLimits(arguments));
+  if (!arguments.user.empty())
+    co_return co_await SetUserLimits(connection, client, request, arguments.user);
   const Credentials root;
   CO_ASSIGN_OR_RETURN(const InodeId directory,
                       co_await ResolveDirectoryArgument(client, root, arguments.path));
@@ -138,9 +192,7 @@ Task<Status> RunSet(AdminConnection& connection, Client& client, const SetArgume
   while (true) {
     CO_ASSIGN_OR_RETURN(const auto response,
                         co_await CallAuthority(connection, client, kListQuotas));
-    const auto entry =
-        std::ranges::find(response.entries(), request.quota_id(),
-                          [](const QuotaEntry& candidate) { return candidate.quota().id(); });
+    const auto entry = std::ranges::find(response.entries(), request.quota_id(), GetQuotaId);
     if (entry == response.entries().end()) {
       CO_RETURN_IF_ERROR(CheckRemovalWasRequested(request, response, arguments.path));
       fmt::print("{:?} has no quota\n", arguments.path);
@@ -158,6 +210,8 @@ Task<Status> RunList(AdminConnection& connection, Client& client, const ListArgu
   CO_ASSIGN_OR_RETURN(const auto response, co_await CallAuthority(connection, client, kListQuotas));
   std::vector<QuotaEntry> entries(response.entries().begin(), response.entries().end());
   std::ranges::sort(entries, {}, &QuotaEntry::path);
+  CO_ASSIGN_OR_RETURN(const auto user_entries, co_await ListUserQuotas(connection, client));
+  entries.insert(entries.end(), user_entries.begin(), user_entries.end());
   (arguments.is_json ? PrintQuotasAsJson : PrintQuotasAsText)(entries);
   co_return {};
 }
@@ -168,10 +222,13 @@ void AddQuotaCommand(Command root) {
   constexpr const char* kExample =
       "epochfs quota set groups/genomics --bytes 20TiB --files 5000000";
   Command quota =
-      root.AddCommand("quota", "Limit the bytes and files of directory trees", kExample);
-  Command set = quota.AddCommand("set", "Set or remove the limits of a directory tree", kExample);
+      root.AddCommand("quota", "Limit the bytes and files of directory trees and users", kExample);
+  Command set =
+      quota.AddCommand("set", "Set or remove the limits of a directory tree or a user", kExample);
   SetArguments& arguments = SetAdminHandler(set, RunWithClient<SetArguments, RunSet>);
-  set.AddOption("PATH", &arguments.path, "Relative to the root of the file system").SetRequired();
+  set.AddOption("PATH", &arguments.path, "Relative to the root of the file system");
+  set.AddOption("--user", &arguments.user,
+                "Instead of PATH: a uid or a user name, limited over the whole file system");
   set.AddOption("--bytes", &arguments.byte_limit, "A size, or `none`");
   set.AddOption("--files", &arguments.file_limit, "A number of files and directories, or `none`");
   Command list = quota.AddCommand("list", "Show each quota and its usage", "epochfs quota list");

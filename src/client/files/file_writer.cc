@@ -332,6 +332,18 @@ std::optional<pb::StreamPosition> FileWriter::GetNextCommitPosition(InodeId inod
   return stream ? stream->GetNextCommitPosition() : std::nullopt;
 }
 
+Task<> FileWriter::RunWithoutStream(CachedInode& inode, Task<> task) {
+  const PendingOperations::Guard page_grant_block = lazy_writes_.Begin(ToInteger(inode.id));
+  co_await inode.write_mutex.Acquire();  // Waits for a page stream that is being opened.
+  co_await TryClosePageStream(inode.id);
+  const Semaphore::Permit permit = co_await inode.write_mutex.Acquire();
+  if (const auto stream = FindStream(inode.id); stream && !stream->is_page_stream()) {
+    CloseStream(inode.id);
+    co_await stream->WaitUntilClosed();
+  }
+  co_await std::move(task);
+}
+
 void FileWriter::CloseStream(InodeId inode_id) {
   if (context_.evicted.is_set()) return;
   std::shared_ptr<FileStream> stream = FindStream(inode_id);

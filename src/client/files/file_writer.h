@@ -51,6 +51,9 @@ class FileWriter {
   Task<> CommitShardWrites(ShardId shard_id);
   std::optional<pb::StreamPosition> GetNextCommitPosition(InodeId inode_id) const;
 
+  // Closes the file's stream, and opens no other one until `task` has run. A page stream stays if
+  // its release times out. The caller does not hold the file's write_mutex.
+  Task<> RunWithoutStream(CachedInode& inode, Task<> task);
   // Starts to close the file's stream, if it has one.
   void CloseStream(InodeId inode_id);
   // The same at the file's last close, which it reports for the feed. The stream closes together

@@ -128,7 +128,13 @@ Task<Result<pb::Attributes>> NamespaceWriter::SetAttributes(pb::SetAttributesReq
   const uint64_t shared_change_count = inode->shared_change_count;
   const bool is_change_of_open_file = IsChangeOfOpenFile(request);
   if (is_change_of_open_file) co_await file_writer_.FinishPreviousClose(inode->id);
-  auto attributes = co_await CommitAndSendAttributes(inode, std::move(request));
+  auto attributes = co_await CommitAndSendAttributes(inode, request);
+  if (HasErrorCode(attributes, ErrorCode::kBusy)) {  // The stream is under another user's quota.
+    const auto send_again = [&]() -> Task<> {
+      attributes = co_await SendAttributes(inode, std::move(request));
+    };
+    co_await file_writer_.RunWithoutStream(*inode, send_again());
+  }
   if (is_change_of_open_file) file_writer_.RecordChange(*inode);
   const bool is_cached_by_kernels =
       has_size_or_owner || (has_content_change && !file_writer_.ExcludesOtherPages(inode->id));

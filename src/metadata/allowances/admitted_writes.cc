@@ -1,5 +1,7 @@
 #include "metadata/allowances/admitted_writes.h"
 
+#include "metadata/tables/usage_table.h"
+
 namespace epochfs {
 namespace {
 
@@ -12,7 +14,7 @@ void AdmittedWrites::AddWrite(const pb::StoredStream& stream, int64_t bytes) {
   if (bytes == 0 || stream.is_page_stream()) return;
   writes_[StreamId{stream.stream_id()}] = {.instance_id = InstanceId{stream.instance_id()},
                                            .inode_id = InodeId{stream.inode()},
-                                           .quota_id = stream.quota_id(),
+                                           .quota_ids = GetQuotaIds(stream),
                                            .uncommitted_bytes = bytes};
 }
 
@@ -30,7 +32,7 @@ void AdmittedWrites::RemoveWrite(StreamId stream_id) {
 Task<> AdmittedWrites::CommitWrites(std::span<const uint64_t> quota_ids) {
   std::vector<std::pair<StreamId, TimePoint>> deadlines;
   for (auto& [stream_id, write] : writes_) {
-    if (std::ranges::count(quota_ids, write.quota_id) == 0) continue;
+    if (std::ranges::find_first_of(quota_ids, write.quota_ids) == quota_ids.end()) continue;
     if (HeldGrant* grant =
             capabilities_.FindGrant(write.instance_id, MakeStreamKey(write.inode_id)))
       CapabilityTable::RevokeGrant(*grant);

@@ -29,7 +29,7 @@ class AdmittedWrites {
   struct Write {
     InstanceId instance_id{};
     InodeId inode_id{};
-    uint64_t quota_id = 0;
+    std::array<uint64_t, 2> quota_ids{};
     int64_t uncommitted_bytes = 0;
     TimePoint deadline = TimePoint::max();
   };

@@ -16,7 +16,16 @@ constexpr int kMaxOrphanWaitCount = 20;
 constexpr Duration kMaxRefusalSeriesGap = 1s;
 
 const Counter kRefusalCount("epochfs_quota_refusals_total",
-                            "Requests that exceeded a directory's quota.");
+                            "Requests that exceeded the quota of a directory or of a user.");
+
+std::unexpected<Error> MakeRefusal(const pb::RequestAllowanceRequest& request) {
+  const uint64_t quota_id = request.quota_id();
+  return MakeError(ErrorCode::kQuotaExceeded, "bytes={} and file_count={} exceed {}",
+                   request.bytes(), request.file_count(),
+                   IsUserQuota(quota_id)
+                       ? fmt::format("the quota of uid={}", GetQuotaUid(quota_id))
+                       : fmt::format("a quota at or above directory={}", quota_id));
+}
 
 }  // namespace
 
@@ -68,18 +77,49 @@ int AllowanceTable::GetMaxOrphanWaitCount(uint64_t quota_id, int64_t orphan_coun
   return is_repeated ? 1 : kMaxOrphanWaitCount;
 }
 
+void AllowanceTable::SetLimitedUsers(const pb::LimitedUsers& users) {
+  limited_uids_.emplace(users.uids().begin(), users.uids().end());
+}
+
+uint64_t AllowanceTable::FindUserQuotaId(uint32_t uid) const {
+  return !limited_uids_ || limited_uids_->contains(uid) ? MakeUserQuotaId(uid) : 0;
+}
+
+Task<> AllowanceTable::ResetIfExceeded(uint32_t uid) {
+  const uint64_t quota_id = FindUserQuotaId(uid);
+  if (quota_id == 0) co_return;
+  bool is_within_allowance = false;
+  std::ignore = co_await shard_.store.Execute([&](Transaction& transaction) -> Status {
+    ASSIGN_OR_RETURN(const pb::QuotaUsage usage, LoadQuotaUsage(transaction, quota_id));
+    const auto allowance = FindAllowance(quota_id);
+    is_within_allowance = allowance && usage.file_count() <= allowance->max_file_count() &&
+                          usage.bytes() + usage.reserved_bytes() <= allowance->max_bytes();
+    return {};
+  });
+  if (is_within_allowance) co_return;
+  pb::RequestAllowanceRequest request;
+  request.set_requester_shard(ToInteger(shard_.shard_id));
+  request.set_quota_id(quota_id);
+  request.set_should_reset(true);
+  // The call is repeated after each transient error, and the change has committed in any case.
+  std::ignore =
+      co_await CallPeerShard(shard_, kQuotaAuthorityShard, kRequestUserAllowance, request);
+}
+
 void AllowanceTable::ReserveBytes(Transaction& transaction, pb::StoredStream& stream,
                                   int64_t min_bytes, int64_t preferred_bytes) const {
-  int64_t reserved_bytes = min_bytes;
-  const auto allowance = FindAllowance(stream.quota_id());
-  if (const auto usage = LoadQuotaUsage(transaction, stream.quota_id()); usage && allowance) {
-    const int64_t max_reserved_bytes =
-        std::min(allowance->max_reserved_bytes(), allowance->max_bytes() - usage->bytes());
-    const int64_t spare_bytes =
-        max_reserved_bytes - usage->reserved_bytes() + stream.reserved_bytes();
-    reserved_bytes =
-        std::max(min_bytes, std::min(preferred_bytes, spare_bytes / kReservationDivisor));
+  for (const uint64_t quota_id : GetQuotaIds(stream)) {
+    if (quota_id == 0) continue;
+    const auto allowance = FindAllowance(quota_id);
+    int64_t spare_bytes = 0;
+    if (const auto usage = LoadQuotaUsage(transaction, quota_id); usage && allowance) {
+      const int64_t max_reserved_bytes =
+          std::min(allowance->max_reserved_bytes(), allowance->max_bytes() - usage->bytes());
+      spare_bytes = max_reserved_bytes - usage->reserved_bytes() + stream.reserved_bytes();
+    }
+    preferred_bytes = std::min(preferred_bytes, spare_bytes / kReservationDivisor);
   }
+  const int64_t reserved_bytes = std::max(min_bytes, preferred_bytes);
   ChargeReservation(transaction, stream, reserved_bytes);
   stream.set_reserved_bytes(reserved_bytes);
 }
@@ -105,9 +145,21 @@ Status QuotaAdmission::CheckAllowance(Transaction& transaction, uint64_t quota_i
   return transaction.RetryAfter(RequestAllowance(std::move(request)));
 }
 
+Status QuotaAdmission::CheckUserAllowance(Transaction& transaction, uint32_t uid, int64_t bytes,
+                                          int64_t file_count) {
+  return CheckAllowance(transaction, table_.FindUserQuotaId(uid), bytes, file_count);
+}
+
+Status QuotaAdmission::CheckAddedBytes(Transaction& transaction, const pb::StoredInode& file,
+                                       int64_t bytes) {
+  RETURN_IF_ERROR(CheckAllowance(transaction, file.quota_id(), bytes, /*file_count=*/0));
+  return CheckUserAllowance(transaction, file.attributes().uid(), bytes, /*file_count=*/0);
+}
+
 Task<> QuotaAdmission::RequestAllowance(pb::RequestAllowanceRequest request) {
+  const auto& method = IsUserQuota(request.quota_id()) ? kRequestUserAllowance : kRequestAllowance;
   const auto response =
-      co_await CallPeerShard(table_.shard_, kQuotaAuthorityShard, kRequestAllowance, request);
+      co_await CallPeerShard(table_.shard_, kQuotaAuthorityShard, method, request);
   if (response && orphan_wait_count_ == 0) {
     max_orphan_wait_count_ =
         table_.GetMaxOrphanWaitCount(request.quota_id(), response->orphan_count());
@@ -120,9 +172,7 @@ Task<> QuotaAdmission::RequestAllowance(pb::RequestAllowanceRequest request) {
     kRefusalCount.Increment();
     table_.refusals_[request.quota_id()] = {.time = table_.shard_.runtime.GetTime(),
                                             .orphan_count = response->orphan_count()};
-    status_ = MakeError(ErrorCode::kQuotaExceeded,
-                        "bytes={} and file_count={} exceed a quota at or above directory={}",
-                        request.bytes(), request.file_count(), request.quota_id());
+    status_ = MakeRefusal(request);
   }
 }
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 
 #include "metadata/tables/usage_table.h"
 #include "shard/shard_context.h"
@@ -21,8 +22,16 @@ class AllowanceTable {
   // it.
   void DeductMovedUsage(uint64_t quota_id, int64_t bytes, int64_t file_count);
 
+  // Until this call, every user counts as limited, and the authority decides.
+  void SetLimitedUsers(const pb::LimitedUsers& users);
+  // Returns 0 if the user has no quota.
+  uint64_t FindUserQuotaId(uint32_t uid) const;
+  // Call after a chown, which no limit refuses. Returns once no shard admits more than what the
+  // quota of `uid` has left.
+  Task<> ResetIfExceeded(uint32_t uid);
+
   // Sets the reservation of `stream` to `min_bytes`, which a QuotaAdmission must have admitted, or
-  // to as much of `preferred_bytes` as the allowance can spare. The caller then writes `stream`.
+  // to as much of `preferred_bytes` as its allowances can spare. The caller then writes `stream`.
   void ReserveBytes(Transaction& transaction, pb::StoredStream& stream, int64_t min_bytes,
                     int64_t preferred_bytes) const;
 
@@ -49,6 +58,7 @@ class AllowanceTable {
   const ShardContext& shard_;
   absl::flat_hash_map<uint64_t, Entry> entries_;
   absl::flat_hash_map<uint64_t, Refusal> refusals_;  // By quota id.
+  std::optional<absl::flat_hash_set<uint32_t>> limited_uids_;
   uint64_t authority_epoch_ = 0;
 };
 
@@ -61,6 +71,11 @@ class QuotaAdmission {
   // authority, or with kQuotaExceeded.
   Status CheckAllowance(Transaction& transaction, uint64_t quota_id, int64_t bytes,
                         int64_t file_count);
+  // The same for the quota of a user, if there is one.
+  Status CheckUserAllowance(Transaction& transaction, uint32_t uid, int64_t bytes,
+                            int64_t file_count);
+  // The same for both quotas of `file`.
+  Status CheckAddedBytes(Transaction& transaction, const pb::StoredInode& file, int64_t bytes);
 
  private:
   Task<> RequestAllowance(pb::RequestAllowanceRequest request);

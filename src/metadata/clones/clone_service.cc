@@ -178,8 +178,7 @@ Status CloneService::ReplaceRange(Transaction& transaction, Clone& clone, uint64
       std::max(inode.content().barrier_epoch(), clone.request.header().epoch()));
   const auto added_bytes = static_cast<int64_t>(attributes.allocated_bytes() - old_allocated_bytes);
   if (added_bytes <= 0) return {};
-  return clone.admission.CheckAllowance(transaction, inode.quota_id(), added_bytes,
-                                        /*file_count=*/0);
+  return clone.admission.CheckAddedBytes(transaction, inode, added_bytes);
 }
 
 Status CloneService::RunClone(Transaction& transaction, RequestContext& context, Clone& clone,

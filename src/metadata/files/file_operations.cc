@@ -37,6 +37,16 @@ Result<uint64_t> CountHoleBytes(Transaction& transaction, const pb::StoredInode&
   return length - std::min(covered_bytes, inode.attributes().allocated_bytes());
 }
 
+Result<std::optional<pb::StoredStream>> FindStream(Transaction& transaction,
+                                                   CapabilityTable& capabilities,
+                                                   InstanceId instance_id,
+                                                   const pb::StoredInode& inode) {
+  const HeldGrant* grant =
+      capabilities.FindGrant(instance_id, MakeStreamKey(InodeId{inode.attributes().inode()}));
+  if (grant == nullptr) return std::nullopt;
+  return StreamTable::FindStream(transaction, StreamId{grant->sequence});
+}
+
 uint64_t GetSizeAfterChanges(uint64_t size, const pb::AttributeChanges& changes) {
   if (changes.has_size()) return changes.size();
   const pb::Allocation& allocation = changes.allocation();
@@ -86,15 +96,20 @@ Status FileOperations::CheckAllocation(Transaction& transaction, InstanceId inst
   RETURN_IF_ERROR(streams_.CheckSpace());
   RETURN_IF_ERROR(pool_usage_.CheckAvailableBytes(transaction, hole_bytes));
   auto unreserved_bytes = static_cast<int64_t>(hole_bytes);
-  if (const HeldGrant* grant = capabilities_.FindGrant(
-          instance_id, MakeStreamKey(InodeId{inode.attributes().inode()}))) {
-    ASSIGN_OR_RETURN(const auto stream,
-                     StreamTable::FindStream(transaction, StreamId{grant->sequence}));
-    if (stream) unreserved_bytes -= stream->reserved_bytes();
-  }
+  ASSIGN_OR_RETURN(const auto stream, FindStream(transaction, capabilities_, instance_id, inode));
+  if (stream) unreserved_bytes -= stream->reserved_bytes();
   if (unreserved_bytes <= 0) return {};
-  return admission.CheckAllowance(transaction, inode.quota_id(), unreserved_bytes,
-                                  /*file_count=*/0);
+  return admission.CheckAddedBytes(transaction, inode, unreserved_bytes);
+}
+
+Status FileOperations::CheckStreamQuota(Transaction& transaction, InstanceId instance_id,
+                                        const pb::StoredInode& inode, uint32_t new_uid) {
+  if (new_uid == inode.attributes().uid()) return {};
+  ASSIGN_OR_RETURN(const auto stream, FindStream(transaction, capabilities_, instance_id, inode));
+  if (!stream || stream->user_quota_id() == streams_.allowances().FindUserQuotaId(new_uid))
+    return {};
+  return MakeError(ErrorCode::kBusy, "stream_id={} is not under the quota of uid={}",
+                   stream->stream_id(), new_uid);
 }
 
 Status FileOperations::ChangeContent(Transaction& transaction, pb::StoredInode& inode,

@@ -38,6 +38,9 @@ class FileOperations {
   Status CheckAllocation(Transaction& transaction, InstanceId instance_id,
                          const pb::StoredInode& inode, const pb::Allocation& allocation,
                          QuotaAdmission& admission);
+  // For a chown. Fails with kBusy if the requester's stream would be under the wrong user's quota.
+  Status CheckStreamQuota(Transaction& transaction, InstanceId instance_id,
+                          const pb::StoredInode& inode, uint32_t new_uid);
   // Applies the size, hole and allocation of `changes`, if any, to the regular file `inode`. The
   // caller revokes its readers and writers first, and afterwards sets its times and stores it.
   Status ChangeContent(Transaction& transaction, pb::StoredInode& inode,

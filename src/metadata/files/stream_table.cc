@@ -30,6 +30,10 @@ int64_t GetHoleBytes(const pb::Attributes& file) {
   return static_cast<int64_t>(file.size() - file.allocated_bytes());
 }
 
+bool HasQuota(const pb::StoredStream& stream) {
+  return stream.quota_id() != 0 || stream.user_quota_id() != 0;
+}
+
 void StoreStream(Transaction& transaction, const pb::StoredStream& stream) {
   PutMessage(transaction, kStreamPartition, EncodeKey(stream.stream_id()), stream);
 }
@@ -228,8 +232,9 @@ void StreamTable::OpenStream(Transaction& transaction, GrantHolder& holder,
     RaiseBarrier(inode, segment.epoch());
   }
   editor.FlushChanges();
-  if (inode.quota_id() != 0) {
-    stream.set_quota_id(inode.quota_id());
+  stream.set_quota_id(inode.quota_id());
+  stream.set_user_quota_id(allowances_.FindUserQuotaId(inode.attributes().uid()));
+  if (HasQuota(stream)) {
     allowances_.ReserveBytes(transaction, stream, /*min_bytes=*/0, kInitialReservedBytes);
     grant.set_reserved_bytes(stream.reserved_bytes());
   }
@@ -314,7 +319,7 @@ Result<int64_t> StreamTable::ReserveQuota(Transaction& transaction,
                                           const pb::ReserveQuotaRequest& request,
                                           const pb::Attributes& file, QuotaAdmission& admission) {
   ASSIGN_OR_RETURN(pb::StoredStream stream, LoadStream(transaction, StreamId{request.stream_id()}));
-  if (stream.quota_id() == 0 ||
+  if (!HasQuota(stream) ||
       std::max(request.min_bytes(), request.preferred_bytes()) > kMaxFileSize) {
     return MakeError(ErrorCode::kInvalidArgument,
                      "stream_id={} with quota_id={} cannot reserve min_bytes={} preferred_bytes={}",
@@ -333,8 +338,10 @@ Result<int64_t> StreamTable::ReserveQuota(Transaction& transaction,
     min_bytes =
         std::max(min_bytes + margin_bytes, std::min(stream.reserved_bytes(), GetHoleBytes(file)));
   if (min_bytes > stream.reserved_bytes()) {
-    RETURN_IF_ERROR(admission.CheckAllowance(
-        transaction, stream.quota_id(), min_bytes - stream.reserved_bytes(), /*file_count=*/0));
+    for (const uint64_t quota_id : GetQuotaIds(stream)) {
+      RETURN_IF_ERROR(admission.CheckAllowance(
+          transaction, quota_id, min_bytes - stream.reserved_bytes(), /*file_count=*/0));
+    }
   }
   allowances_.ReserveBytes(transaction, stream, min_bytes,
                            static_cast<int64_t>(request.preferred_bytes()) + margin_bytes);

@@ -103,6 +103,10 @@ Task<Result<pb::InodeResponse>> AttributeService::SetAttributes(Coordinator& coo
       }
       RETURN_IF_ERROR(
           CheckAttributeChanges(context.credentials(), attributes, changes, is_open_for_writing));
+      if (changes.has_uid()) {
+        RETURN_IF_ERROR(
+            files_.CheckStreamQuota(transaction, context.instance_id(), inode, changes.uid()));
+      }
       RevokeCachedAttributes(context.revocations, attributes);
       if (S_ISREG(attributes.mode())) context.revocations.RevokeWriters(inode_id);
       RETURN_IF_ERROR(context.revocations.CheckReleased(transaction));

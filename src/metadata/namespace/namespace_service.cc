@@ -288,7 +288,11 @@ Task<Result<pb::InodeResponse>> NamespaceService::SetAttributes(CallContext& cal
   QuotaAdmission admission(allowances_);
   if (request.changes().has_is_excluded_from_snapshots())
     CO_RETURN_IF_ERROR(co_await RequireSnapshotSupport(context_));
-  co_return co_await attributes_.SetAttributes(coordinator, admission, call, request);
+  auto response = co_await attributes_.SetAttributes(coordinator, admission, call, request);
+  // Also for a journaled response, whose server may have failed at this point.
+  if (response && request.changes().has_uid())
+    co_await allowances_.ResetIfExceeded(request.changes().uid());
+  co_return response;
 }
 
 Task<Result<pb::EmptyResponse>> NamespaceService::SetXattr(CallContext& call,

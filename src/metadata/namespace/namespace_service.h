@@ -66,7 +66,7 @@ class NamespaceService {
   StepExecutor steps_{inodes_, files_, listings_};
   DirectoryPlacement placement_{context_};
   DecisionLog decisions_{context_};
-  Participant participant_{context_, inodes_, capabilities_, steps_};
+  Participant participant_{context_, inodes_, capabilities_, steps_, allowances_};
   DirectorySplitter splitter_{context_, inodes_, capabilities_, listings_, steps_, decisions_};
   SplitPolicy split_policy_{context_, inodes_, placement_, splitter_};
   LinkService links_{context_, inodes_};

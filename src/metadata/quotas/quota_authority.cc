@@ -1,7 +1,6 @@
 #include "metadata/quotas/quota_authority.h"
 
 #include "base/log.h"
-#include "base/metrics.h"
 #include "metadata/peers/cross_shard_methods.h"
 #include "metadata/tables/usage_table.h"
 #include "protocol/limits.h"
@@ -11,22 +10,8 @@
 namespace epochfs {
 namespace {
 
-constexpr Partition kQuotaPartition{Table::kQuota};  // The keys are quota ids.
-constexpr size_t kMaxQuotaCount = 10000;
 constexpr size_t kFetchConcurrency = 64;
 constexpr Duration kRetryDelay = 5s;
-
-const Counter kRoundCount("epochfs_quota_rounds_total",
-                          "Redistributions of a quota among the shards.");
-
-Status ValidateLimits(const pb::SetQuotaRequest& request) {
-  for (const int64_t limit : {request.byte_limit(), request.file_limit()}) {
-    if (limit < 0 || limit > kNoQuotaLimit)
-      return MakeError(ErrorCode::kInvalidArgument, "limit={} is outside [0, {}]", limit,
-                       kNoQuotaLimit);
-  }
-  return {};
-}
 
 void EraseQuota(QuotaMap& quotas, uint64_t quota_id) {
   const uint64_t parent_id = quotas.extract(quota_id).mapped().parent_id();
@@ -46,9 +31,7 @@ void QuotaAuthority::RegisterMethods(const ShardRoutes<QuotaAuthority>& routes) 
 
 Task<Status> QuotaAuthority::Start() {
   if (shard_.shard_id != kQuotaAuthorityShard) co_return {};
-  CO_ASSIGN_OR_RETURN(const auto rows,
-                      co_await LoadPartition<pb::Quota>(shard_.store, kQuotaPartition));
-  for (const auto& [key, quota] : rows) quotas_[quota.id()] = quota;
+  CO_RETURN_IF_ERROR(co_await LoadQuotas());
   assignment_.Spawn(AssignPendingTrees());
   co_return {};
 }
@@ -56,46 +39,14 @@ Task<Status> QuotaAuthority::Start() {
 Task<Result<pb::EmptyQuotaResponse>> QuotaAuthority::SetQuota(CallContext& /*call*/,
                                                               const pb::SetQuotaRequest& request) {
   const uint64_t quota_id = request.quota_id();
-  CO_RETURN_IF_ERROR(ValidateLimits(request));
   CO_ASSIGN_OR_RETURN(const auto directory, co_await FetchDirectory(shard_, quota_id));
   if (shard_.shard_id != kQuotaAuthorityShard || !directory) {
     co_return MakeError(ErrorCode::kInvalidArgument, "shard={} cannot set a quota on inode={}",
                         shard_.shard_id, quota_id);
   }
   if (quotas_.size() >= kMaxQuotaCount) CO_RETURN_IF_ERROR(co_await DeleteStaleQuotas(quotas_));
-  Semaphore::Permit permit = co_await mutex_.Acquire();
-  pb::Quota quota = SelectQuotaFamily(quotas_, quota_id).at(quota_id);
-  const bool is_new = !quotas_.contains(quota_id);
   refusal_reasons_.erase(quota_id);
-  quota.set_id(quota_id);
-  if (is_new) quota.set_parent_id(directory->quota_id());
-  if (is_new) quota.set_is_audited(true);
-  if (!quota.outside_link().empty()) quota.set_is_audited(false);
-  if (request.has_byte_limit()) quota.set_byte_limit(request.byte_limit());
-  if (request.has_file_limit()) quota.set_file_limit(request.file_limit());
-  if (quota.byte_limit() == kNoQuotaLimit && quota.file_limit() == kNoQuotaLimit) {
-    if (is_new) co_return pb::EmptyQuotaResponse();
-    quota.set_state(pb::Quota::REMOVING);
-  } else if (quota.state() == pb::Quota::REMOVING) {
-    quota.set_state(pb::Quota::COUNTING);
-  }
-  if (is_new && quotas_.size() >= kMaxQuotaCount)
-    co_return MakeError(ErrorCode::kTooLarge, "the file system has the maximum of {} quotas",
-                        kMaxQuotaCount);
-  QuotaMap quotas = quotas_;
-  quotas[quota_id] = quota;
-  CO_RETURN_IF_ERROR(co_await StoreQuotas(std::move(quotas)));
-  CO_RETURN_IF_ERROR(co_await ResetAllowances(quota_id));
-  permit.reset();
-  if (request.has_byte_limit()) CO_RETURN_IF_ERROR(co_await CloseStreams(quota_id));
-  co_return pb::EmptyQuotaResponse();
-}
-
-Task<Status> QuotaAuthority::CloseStreams(uint64_t quota_id) {
-  pb::CollectUsageRequest closing;
-  closing.set_should_close_streams(true);
-  CO_RETURN_IF_ERROR(co_await CollectUsage(SelectQuotaFamily(quotas_, quota_id), closing));
-  co_return {};
+  co_return co_await ChangeLimits(request, directory->quota_id());
 }
 
 Task<Result<pb::ListQuotasResponse>> QuotaAuthority::ListQuotas(
@@ -123,19 +74,10 @@ Task<Result<pb::ListQuotasResponse>> QuotaAuthority::ListQuotas(
 
 Task<Result<pb::RequestAllowanceResponse>> QuotaAuthority::RequestAllowance(
     CallContext& call, const pb::RequestAllowanceRequest& request) {
-  CO_ASSIGN_OR_RETURN(RoundPointer round,
-                      co_await WaitForRound(request, /*should_commit_writes=*/false));
-  if (!round->distribution.CanAdmit(request) &&
-      round->distribution.CanAdmit(request, /*should_ignore_uncommitted_writes=*/true)) {
-    // A round delays all other requests, so the wait for an unresponsive client precedes it.
-    pb::CollectUsageRequest collection;
-    collection.set_should_commit_writes(true);
-    CO_RETURN_IF_ERROR(co_await CollectUsage(round->distribution.quotas(), collection));
-    CO_ASSIGN_OR_RETURN(round, co_await WaitForRound(request, /*should_commit_writes=*/true));
-  }
-  pb::RequestAllowanceResponse response;
-  if (round->distribution.CanAdmit(request)) co_return response;
+  CO_ASSIGN_OR_RETURN(const RoundPointer round, co_await WaitForDecidingRound(request));
+  if (round->distribution.CanAdmit(request)) co_return pb::RequestAllowanceResponse();
   const QuotaMap& family = round->distribution.quotas();
+  bool has_removed_quota = false;
   if (request.file_count() > 0 && family.size() > 1) {
     // Each nested quota counts as one file, even if its directory has been removed.
     CO_RETURN_IF_ERROR(co_await DeleteStaleQuotas(family));
@@ -143,20 +85,12 @@ Task<Result<pb::RequestAllowanceResponse>> QuotaAuthority::RequestAllowance(
                             [&](const auto& entry) { return !quotas_.contains(entry.first); }))
       co_return co_await RequestAllowance(call, request);
     // One with unlinked files is erased only after they have moved to the enclosing quota.
-    response.set_has_orphans(std::ranges::any_of(family, [&](const auto& entry) {
+    has_removed_quota = std::ranges::any_of(family, [&](const auto& entry) {
       return quotas_.at(entry.first).state() == pb::Quota::REMOVING;
-    }));
+    });
   }
-  response.set_is_exceeded(true);
-  if (!round->distribution.MayAdmitWithoutOrphans(request)) co_return response;
-  response.set_has_orphans(true);
-  const uint64_t outermost_id = ListEnclosingQuotas(family, request.quota_id()).back();
-  response.set_orphan_count(round->distribution.GetTotalUsage(outermost_id).orphan_count());
-  if (request.should_wait_for_openers()) {
-    pb::CollectUsageRequest collection;
-    collection.set_should_wait_for_openers(true);
-    CO_RETURN_IF_ERROR(co_await CollectUsage(family, collection));
-  }
+  CO_ASSIGN_OR_RETURN(auto response, co_await RefuseRequest(request, round));
+  if (has_removed_quota) response.set_has_orphans(true);
   co_return response;
 }
 
@@ -194,91 +128,6 @@ Task<Result<pb::RecountFilesResponse>> QuotaAuthority::RecountFiles(
     correction.set_file_count(file_count);
   }
   co_return response;
-}
-
-Task<Result<QuotaAuthority::RoundPointer>> QuotaAuthority::WaitForRound(
-    const pb::RequestAllowanceRequest& request, bool should_commit_writes) {
-  const uint64_t earlier_round_count = started_round_count_;
-  const RoundPointer earlier_round = last_rounds_[request.quota_id()];
-  const Semaphore::Permit permit = co_await mutex_.Acquire();
-  if (const RoundPointer round = last_rounds_[request.quota_id()];
-      round && round != earlier_round) {
-    const bool may_refuse = round->sequence > earlier_round_count &&
-                            (round->has_committed_writes || !should_commit_writes);
-    if (may_refuse || round->distribution.CanAdmit(request)) co_return round;
-  }
-  CO_RETURN_IF_ERROR(co_await RunRound(request, should_commit_writes));
-  co_return last_rounds_[request.quota_id()];
-}
-
-Task<Result<QuotaDistribution>> QuotaAuthority::CollectUsage(QuotaMap quotas,
-                                                             pb::CollectUsageRequest request) {
-  for (const auto& [quota_id, quota] : quotas) request.add_quota_ids(quota_id);
-  std::vector<pb::CollectUsageResponse> usages(shard_.map().shard_count());
-  CO_RETURN_IF_ERROR(co_await ForEachConcurrently(
-      usages, usages.size(), [&](pb::CollectUsageResponse& usage) -> Task<Status> {
-        const auto shard_id = static_cast<ShardId>(&usage - usages.data());
-        CO_ASSIGN_OR_RETURN(usage,
-                            co_await CallPeerShard(shard_, shard_id, kCollectUsage, request));
-        co_return {};
-      }));
-  co_return QuotaDistribution(std::move(quotas), std::move(usages));
-}
-
-pb::QuotaRound QuotaAuthority::StartRound() {
-  pb::QuotaRound round;
-  round.set_takeover_epoch(ToInteger(shard_.takeover_epoch));
-  round.set_sequence(++started_round_count_);
-  return round;
-}
-
-Task<Status> QuotaAuthority::RunRound(pb::RequestAllowanceRequest request,
-                                      bool should_commit_writes) {
-  kRoundCount.Increment();
-  pb::CollectUsageRequest collection;
-  collection.set_should_commit_writes(should_commit_writes);
-  *collection.mutable_round() = StartRound();
-  CO_ASSIGN_OR_RETURN(
-      QuotaDistribution distribution,
-      co_await CollectUsage(SelectQuotaFamily(quotas_, request.quota_id()), collection));
-  std::vector<pb::SetAllowancesRequest> allowances = distribution.DivideAllowances(
-      distribution.CanAdmit(request) ? request : pb::RequestAllowanceRequest());
-  CO_RETURN_IF_ERROR(co_await ForEachConcurrently(
-      allowances, allowances.size(), [&](pb::SetAllowancesRequest& update) -> Task<Status> {
-        *update.mutable_round() = collection.round();
-        CO_RETURN_IF_ERROR(
-            co_await CallPeerShard(shard_, ShardId{update.shard()}, kSetAllowances, update));
-        co_return {};
-      }));
-  const auto round = std::make_shared<FinishedRound>(started_round_count_, should_commit_writes,
-                                                     std::move(distribution));
-  for (const auto& [quota_id, quota] : round->distribution.quotas()) last_rounds_[quota_id] = round;
-  co_return {};
-}
-
-Task<Status> QuotaAuthority::ResetAllowances(uint64_t quota_id) {
-  pb::RequestAllowanceRequest request;
-  request.set_quota_id(quota_id);
-  return RunRound(std::move(request));
-}
-
-Task<Status> QuotaAuthority::StoreQuotas(QuotaMap quotas) {
-  CO_RETURN_IF_ERROR(co_await shard_.store.Execute([&](Transaction& transaction) -> Status {
-    for (const auto& [quota_id, quota] : quotas_) {
-      if (!quotas.contains(quota_id)) transaction.Delete(kQuotaPartition, EncodeKey(quota_id));
-    }
-    for (const auto& [quota_id, quota] : quotas) {
-      const auto stored = quotas_.find(quota_id);
-      if (stored == quotas_.end() ||
-          stored->second.SerializeAsString() != quota.SerializeAsString())
-        PutMessage(transaction, kQuotaPartition, EncodeKey(quota_id), quota);
-    }
-    return {};
-  }));
-  quotas_ = std::move(quotas);
-  std::erase_if(last_rounds_, [this](const auto& entry) { return !quotas_.contains(entry.first); });
-  quotas_changed_.NotifyAll();
-  co_return {};
 }
 
 // One tree at a time, because trees may be nested.

@@ -129,11 +129,20 @@ Task<Status> QuotaService::CloseStreams(const pb::CollectUsageRequest& request) 
   CO_ASSIGN_OR_RETURN(const auto streams,
                       co_await LoadPartition<pb::StoredStream>(shard_.store, {Table::kStream}));
   RevocationSet revocations(capabilities_);
-  co_return co_await shard_.store.Execute([&](Transaction& transaction) {
+  const bool has_user_quota = std::ranges::any_of(request.quota_ids(), IsUserQuota);
+  co_return co_await shard_.store.Execute([&](Transaction& transaction) -> Status {
+    Status status;
     for (const auto& [key, stream] : streams) {
-      if (std::ranges::count(request.quota_ids(), stream.quota_id()) > 0)
+      uint64_t quota_id = stream.quota_id();
+      if (has_user_quota) {  // A stream from before the quota does not name it.
+        const auto inode = inodes_.Find(transaction, InodeId{stream.inode()}, LockMode::kNone);
+        if (!inode) status = std::unexpected(inode.error());  // The other reads start meanwhile.
+        quota_id = inode && *inode ? MakeUserQuotaId((*inode)->attributes().uid()) : 0;
+      }
+      if (std::ranges::count(request.quota_ids(), quota_id) > 0)
         revocations.RevokeWriters(InodeId{stream.inode()});
     }
+    RETURN_IF_ERROR(status);
     return revocations.CheckReleased(transaction);
   });
 }

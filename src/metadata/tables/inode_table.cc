@@ -6,6 +6,7 @@
 
 #include "metadata/tables/inode_count.h"
 #include "metadata/tables/usage_table.h"
+#include "metadata/tables/user_usage.h"
 #include "protocol/directory_cookie.h"
 #include "protocol/directory_partition.h"
 #include "shard/keys.h"
@@ -14,6 +15,11 @@ namespace epochfs {
 namespace {
 
 Partition GetInodePartition(uint64_t inode) { return {Table::kInode, inode}; }
+
+void WriteRow(Transaction& transaction, const pb::StoredInode& inode, InodeChange change) {
+  ChargeOwner(transaction, inode.attributes(), change);
+  PutMessage(transaction, GetInodePartition(inode.attributes().inode()), "", inode);
+}
 
 }  // namespace
 
@@ -82,14 +88,15 @@ InodeId InodeTable::AllocateId(Transaction& transaction, ShardId shard_id, uint3
 }
 
 void InodeTable::Store(Transaction& transaction, pb::StoredInode& inode) {
-  if (inode.attributes().version() == 0) ChangeInodeCount(transaction, inode, 1);
+  const bool is_new = inode.attributes().version() == 0;
+  if (is_new) ChangeInodeCount(transaction, inode, 1);
   inode.mutable_attributes()->set_version(inode.attributes().version() + 1);
   ChargeContent(transaction, inode);
-  StoreSameVersion(transaction, inode);
+  WriteRow(transaction, inode, is_new ? InodeChange::kCreation : InodeChange::kUpdate);
 }
 
 void InodeTable::StoreSameVersion(Transaction& transaction, const pb::StoredInode& inode) {
-  PutMessage(transaction, GetInodePartition(inode.attributes().inode()), "", inode);
+  WriteRow(transaction, inode, InodeChange::kUpdate);
 }
 
 Status InodeTable::Delete(Transaction& transaction, const pb::StoredInode& inode) {
@@ -105,6 +112,7 @@ Status InodeTable::Delete(Transaction& transaction, const pb::StoredInode& inode
   }
   ReleaseCharges(transaction, inode);
   ChangeInodeCount(transaction, inode, -1);
+  ChargeOwner(transaction, attributes, InodeChange::kDeletion);
   transaction.Delete(GetInodePartition(attributes.inode()), "");
   return {};
 }

@@ -1,6 +1,7 @@
 #include "metadata/tables/usage_table.h"
 
 #include "base/log.h"
+#include "protocol/quota_methods.h"
 #include "shard/keys.h"
 
 namespace epochfs {
@@ -8,18 +9,15 @@ namespace {
 
 constexpr Partition kUsagePartition{Table::kQuotaUsage};  // The keys are quota ids.
 constexpr Partition kRenameCountPartition{Table::kQuotaUsage, 1};
+constexpr Partition kUserPartition{Table::kQuotaUsage, 3};  // The keys are quota ids too.
+
+Partition GetUsagePartition(uint64_t quota_id) {
+  return IsUserQuota(quota_id) ? kUserPartition : kUsagePartition;
+}
 
 void ChangeUsage(Transaction& transaction, uint64_t quota_id, const pb::QuotaUsage& delta) {
-  Result<pb::QuotaUsage> usage = LoadQuotaUsage(transaction, quota_id);
-  if (HasErrorCode(usage, ErrorCode::kRetry)) return;
-  CHECK(usage, "quota_id={}: {}", quota_id, usage.error().message);
-  AddQuotaUsage(delta, *usage);
-  usage->DiscardUnknownFields();
-  if (std::string value = usage->SerializeAsString(); value.empty()) {
-    transaction.Delete(kUsagePartition, EncodeKey(quota_id));
-  } else {
-    transaction.Put(kUsagePartition, EncodeKey(quota_id), std::move(value));
-  }
+  UpdateQuotaUsage(transaction, quota_id,
+                   [&](pb::QuotaUsage& usage) { AddQuotaUsage(delta, usage); });
 }
 
 }  // namespace
@@ -33,8 +31,37 @@ void AddQuotaUsage(const pb::QuotaUsage& usage, pb::QuotaUsage& total) {
 }
 
 Result<pb::QuotaUsage> LoadQuotaUsage(Transaction& transaction, uint64_t quota_id) {
-  ASSIGN_OR_RETURN(const auto value, transaction.Get(kUsagePartition, EncodeKey(quota_id)));
+  ASSIGN_OR_RETURN(const auto value,
+                   transaction.Get(GetUsagePartition(quota_id), EncodeKey(quota_id)));
   return ParseValue<pb::QuotaUsage>(value.value_or(""));
+}
+
+Status ScanUserRows(Transaction& transaction, uint64_t begin_uid,
+                    absl::FunctionRef<bool(uint32_t uid, const pb::QuotaUsage&)> visitor) {
+  Status status;
+  const auto visit_row = [&](std::string_view key, std::string_view value) {
+    pb::QuotaUsage usage;
+    status = ParseValue(value, usage);
+    return status && visitor(GetQuotaUid(DecodeKey(key)), usage);
+  };
+  RETURN_IF_ERROR(
+      transaction.Scan(kUserPartition, EncodeKey(kUserQuotaFlag | begin_uid), visit_row));
+  return status;
+}
+
+void UpdateQuotaUsage(Transaction& transaction, uint64_t quota_id,
+                      absl::FunctionRef<void(pb::QuotaUsage&)> update) {
+  if (quota_id == 0) return;
+  Result<pb::QuotaUsage> usage = LoadQuotaUsage(transaction, quota_id);
+  if (HasErrorCode(usage, ErrorCode::kRetry)) return;
+  CHECK(usage, "quota_id={}: {}", quota_id, usage.error().message);
+  update(*usage);
+  if (!IsUserQuota(quota_id)) usage->DiscardUnknownFields();  // Those of earlier releases.
+  if (std::string value = usage->SerializeAsString(); value.empty()) {
+    transaction.Delete(GetUsagePartition(quota_id), EncodeKey(quota_id));
+  } else {
+    transaction.Put(GetUsagePartition(quota_id), EncodeKey(quota_id), std::move(value));
+  }
 }
 
 void ChargeFiles(Transaction& transaction, uint64_t quota_id, int64_t file_count) {
@@ -79,7 +106,7 @@ void ChargeReservation(Transaction& transaction, const pb::StoredStream& stream,
   if (reserved_bytes == stream.reserved_bytes()) return;
   pb::QuotaUsage delta;
   delta.set_reserved_bytes(reserved_bytes - stream.reserved_bytes());
-  ChangeUsage(transaction, stream.quota_id(), delta);
+  for (const uint64_t quota_id : GetQuotaIds(stream)) ChangeUsage(transaction, quota_id, delta);
 }
 
 Result<uint64_t> LoadUnassignedRenameCount(Transaction& transaction) {

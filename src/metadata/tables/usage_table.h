@@ -2,6 +2,8 @@
 // streams that it sums, so it is exact after any failover.
 #pragma once
 
+#include <array>
+
 #include "proto/quota.pb.h"
 #include "proto/stored_inode.pb.h"
 #include "shard/shard_store.h"
@@ -16,12 +18,23 @@ inline bool IsChargedAsFile(const pb::StoredInode& inode) {
   return inode.quota_id() != 0 && !inode.has_partition() && !IsQuotaRoot(inode);
 }
 
+// Either may be 0.
+inline std::array<uint64_t, 2> GetQuotaIds(const pb::StoredStream& stream) {
+  return {stream.quota_id(), stream.user_quota_id()};
+}
+
 void AddQuotaUsage(const pb::QuotaUsage& usage, pb::QuotaUsage& total);
 Result<pb::QuotaUsage> LoadQuotaUsage(Transaction& transaction, uint64_t quota_id);
+// Visits the rows of the users from `begin_uid` on in ascending order, until `visitor` returns
+// false.
+Status ScanUserRows(Transaction& transaction, uint64_t begin_uid,
+                    absl::FunctionRef<bool(uint32_t uid, const pb::QuotaUsage&)> visitor);
 
 // These do nothing without a quota. They return no kRetry, because a body that missed the cache
 // runs again in any case.
 
+void UpdateQuotaUsage(Transaction& transaction, uint64_t quota_id,
+                      absl::FunctionRef<void(pb::QuotaUsage&)> update);
 void ChargeFiles(Transaction& transaction, uint64_t quota_id, int64_t file_count);
 // Changes stored_file_count; see metadata/tables/inode_count.h.
 void ChangeStoredFileCount(Transaction& transaction, const pb::StoredInode& inode, int64_t delta);
@@ -29,7 +42,7 @@ void ChangeStoredFileCount(Transaction& transaction, const pb::StoredInode& inod
 void ChargeContent(Transaction& transaction, pb::StoredInode& inode);
 // Removes all that the usage includes for `inode`.
 void ReleaseCharges(Transaction& transaction, const pb::StoredInode& inode);
-// Charges the difference between `reserved_bytes` and the reservation of `stream`.
+// Charges the difference between `reserved_bytes` and the reservation of `stream` to its quotas.
 void ChargeReservation(Transaction& transaction, const pb::StoredStream& stream,
                        int64_t reserved_bytes);
 

@@ -280,6 +280,12 @@ Status CheckLinkDelta(const pb::StoredInode& inode, int32_t link_delta) {
   return {};
 }
 
+Status CheckOwnerAllowance(Transaction& transaction, const pb::StoredInode& inode,
+                           QuotaAdmission& admission) {
+  return admission.CheckUserAllowance(transaction, inode.attributes().uid(), /*bytes=*/0,
+                                      /*file_count=*/1);
+}
+
 Result<pb::StoredInode> AdmitUnnamedFile(Transaction& transaction, const pb::CreateRequest& request,
                                          const pb::StoredInode& directory,
                                          QuotaAdmission& admission) {
@@ -291,6 +297,7 @@ Result<pb::StoredInode> AdmitUnnamedFile(Transaction& transaction, const pb::Cre
       CheckDirectoryAccess(request.header().credentials(), directory.attributes(), W_OK | X_OK));
   ASSIGN_OR_RETURN(pb::StoredInode inode,
                    AdmitNewInode(transaction, request, directory, admission));
+  RETURN_IF_ERROR(CheckOwnerAllowance(transaction, inode, admission));
   inode.mutable_attributes()->set_link_count(0);
   inode.set_last_parent(ToInteger(GetDirectoryId(directory.attributes())));
   inode.set_is_linkable(request.is_linkable());
@@ -308,6 +315,8 @@ Status PlanCreate(OperationPlan& plan, const pb::CreateRequest& request, QuotaAd
   DescribeOperation(plan, GetCreationType(request.mode()), entry);
   const ShardId shard_id =
       S_ISDIR(request.mode()) ? choose_shard(inode.depth()) : GetShard(entry.partition());
+  if (shard_id == GetShard(entry.partition()))  // Another shard checks this when it prepares.
+    RETURN_IF_ERROR(CheckOwnerAllowance(plan.transaction(), inode, admission));
   FillLink(entry, *inode.mutable_link());
   plan.CreateInode(shard_id, std::move(inode));
   return {};

@@ -16,6 +16,9 @@ Status CheckSearch(const pb::Credentials& caller, const pb::Attributes& director
 // Checks that `link_delta` names may be added to `inode`.
 Status CheckLinkDelta(const pb::StoredInode& inode, int32_t link_delta);
 
+// Checks that the quota of its owner allows the new `inode` on this shard.
+Status CheckOwnerAllowance(Transaction& transaction, const pb::StoredInode& inode,
+                           QuotaAdmission& admission);
 // Admits and charges a file without a name in `directory`. The caller assigns its id and stores it.
 Result<pb::StoredInode> AdmitUnnamedFile(Transaction& transaction, const pb::CreateRequest& request,
                                          const pb::StoredInode& directory,

@@ -5,6 +5,8 @@
 #include "base/metrics.h"
 #include "metadata/peers/cross_shard_methods.h"
 #include "metadata/tables/link_table.h"
+#include "metadata/tables/user_usage.h"
+#include "metadata/transactions/name_operations.h"
 #include "metadata/transactions/remote_state.h"
 #include "metadata/versions/preserving_transaction.h"
 
@@ -44,8 +46,13 @@ std::optional<pb::FeedRecord> DescribeSteps(const pb::ShardSteps& steps) {
 }  // namespace
 
 Participant::Participant(const ShardContext& context, InodeTable& inodes,
-                         CapabilityTable& capabilities, StepExecutor& steps)
-    : context_(context), inodes_(inodes), capabilities_(capabilities), steps_(steps) {
+                         CapabilityTable& capabilities, StepExecutor& steps,
+                         AllowanceTable& allowances)
+    : context_(context),
+      inodes_(inodes),
+      capabilities_(capabilities),
+      steps_(steps),
+      allowances_(allowances) {
   inodes_.locks().set_decision_applier(std::bind_front(&Participant::FetchDecisions, this));
 }
 
@@ -74,10 +81,11 @@ Task<Result<pb::PrepareResponse>> Participant::Prepare(CallContext& /*call*/,
   const std::span exempt_inodes(request.exempt_inodes().data(), request.exempt_inodes().size());
   RevocationSet revocations(capabilities_, InstanceId{request.requester_instance_id()},
                             exempt_inodes);
+  QuotaAdmission admission(allowances_);
   pb::PrepareResponse response;
   CO_RETURN_IF_ERROR(co_await context_.store.Execute([&](Transaction& transaction) -> Status {
     ASSIGN_OR_RETURN(const auto prepared,
-                     PrepareSteps(transaction, request.transaction(), revocations));
+                     PrepareSteps(transaction, request.transaction(), revocations, admission));
     response.set_vote_id(prepared.vote_id());
     response.set_renamed_subdirectory_delta(SumRenamedSubdirectoryDeltas(prepared.steps()));
     response.set_new_inode(prepared.steps().new_inode().attributes().inode());
@@ -97,7 +105,8 @@ Task<Result<pb::FinishResponse>> Participant::Finish(CallContext& /*call*/,
 
 Result<pb::PreparedTransaction> Participant::PrepareSteps(Transaction& transaction,
                                                           pb::PreparedTransaction prepared,
-                                                          RevocationSet& revocations) {
+                                                          RevocationSet& revocations,
+                                                          QuotaAdmission& admission) {
   const std::string key = EncodeTransactionKey(prepared.id());
   ASSIGN_OR_RETURN(auto duplicate,
                    GetMessage<pb::PreparedTransaction>(transaction, kPreparedPartition, key));
@@ -111,6 +120,12 @@ Result<pb::PreparedTransaction> Participant::PrepareSteps(Transaction& transacti
     pb::Attributes& attributes = *steps.mutable_new_inode()->mutable_attributes();
     attributes.set_inode(
         ToInteger(InodeTable::AllocateId(transaction, context_.shard_id, attributes.mode())));
+  }
+  if (steps.has_new_inode() && !steps.new_inode().has_partition() &&
+      context_.feature_level() >= FeatureLevel::kLevel2) {
+    RETURN_IF_ERROR(CheckOwnerAllowance(transaction, steps.new_inode(), admission));
+    ChargePendingCreation(transaction, steps.new_inode().attributes().uid(), 1);
+    prepared.set_is_creation_charged(true);
   }
   prepared.set_vote_id(transaction.AllocateId());
   PutMessage(transaction, kPreparedPartition, key, prepared);
@@ -134,6 +149,8 @@ Task<Status> Participant::ApplyDecision(const pb::CrossShardId& id,
       return ShardId{vote.shard()} == context_.shard_id && vote.vote_id() == prepared->vote_id();
     });
     if (is_committed) RETURN_IF_ERROR(CommitSteps(transaction, prepared->steps(), decision));
+    if (prepared->is_creation_charged())
+      ChargePendingCreation(transaction, prepared->steps().new_inode().attributes().uid(), -1);
     transaction.Delete(kPreparedPartition, key);
     transaction.DeferWrites();
     transaction.OnCommit([&, is_committed, finished = *std::move(prepared)] {

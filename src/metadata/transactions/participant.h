@@ -2,6 +2,7 @@
 
 #include <absl/container/btree_map.h>
 
+#include "metadata/allowances/allowance_table.h"
 #include "metadata/transactions/step_executor.h"
 #include "rpc/rpc_server.h"
 #include "shard/shard_context.h"
@@ -14,7 +15,7 @@ namespace epochfs {
 class Participant {
  public:
   Participant(const ShardContext& context, InodeTable& inodes, CapabilityTable& capabilities,
-              StepExecutor& steps);
+              StepExecutor& steps, AllowanceTable& allowances);
 
   // Restores the locks of the prepared transactions.
   Task<Status> Start();
@@ -31,7 +32,8 @@ class Participant {
   Task<> WaitForLastRelease();
   Result<pb::PreparedTransaction> PrepareSteps(Transaction& transaction,
                                                pb::PreparedTransaction prepared,
-                                               RevocationSet& revocations);
+                                               RevocationSet& revocations,
+                                               QuotaAdmission& admission);
   // Aborts unless `decision` has the vote of the prepared transaction.
   Task<Status> ApplyDecision(const pb::CrossShardId& id, const pb::CommitDecision& decision);
   Status CommitSteps(Transaction& transaction, pb::ShardSteps steps,
@@ -48,6 +50,7 @@ class Participant {
   InodeTable& inodes_;
   CapabilityTable& capabilities_;
   StepExecutor& steps_;
+  AllowanceTable& allowances_;
   absl::btree_map<std::string, pb::PreparedTransaction> prepared_transactions_;  // By key.
   Condition locks_released_;
   uint64_t applied_decision_count_ = 0;

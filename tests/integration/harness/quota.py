@@ -1,4 +1,4 @@
-"""Compares `epochfs quota list` with a walk of the tree."""
+"""Compares `epochfs quota list` and `epochfs usage` with a walk of the tree."""
 
 import os
 import stat
@@ -29,11 +29,33 @@ def count_data_bytes(path: Path) -> int:
             data_bytes += offset - begin_offset
 
 
-def assert_usage_matches_walk(cluster: Cluster, directory: Path) -> None:
-    """Waits, because closed files are committed and deleted in the background."""
+def list_paths_by_inode(directory: Path) -> dict[int, Path]:
     walk = os.walk(directory)
     paths = [Path(parent, name) for parent, *lists in walk for name in sum(lists, [])]
-    paths_by_inode = {path.lstat().st_ino: path for path in paths}
+    return {path.lstat().st_ino: path for path in paths}
+
+
+def get_user_usage(cluster: Cluster) -> dict[int, tuple[int, int]]:
+    """Return the bytes and the files of each uid."""
+    return {user["uid"]: (user["bytes"], user["files"]) for user in cluster.run_json("usage")}
+
+
+def assert_user_usage_matches_walk(cluster: Cluster, mount_point: Path) -> None:
+    """Waits, because closed files are committed and deleted in the background."""
+    expected_usage: dict[int, tuple[int, int]] = {}
+    for path in (mount_point, *list_paths_by_inode(mount_point).values()):
+        uid = path.lstat().st_uid
+        byte_count, file_count = expected_usage.get(uid, (0, 0))
+        expected_usage[uid] = byte_count + count_data_bytes(path), file_count + 1
+    wait_until(
+        lambda: get_user_usage(cluster) == expected_usage,
+        f"{get_user_usage(cluster)} equals {expected_usage}",
+    )
+
+
+def assert_usage_matches_walk(cluster: Cluster, directory: Path) -> None:
+    """Waits, because closed files are committed and deleted in the background."""
+    paths_by_inode = list_paths_by_inode(directory)
     expected_usage = {
         "used_bytes": sum(map(count_data_bytes, paths_by_inode.values())),
         "used_files": len(paths_by_inode),

@@ -99,6 +99,7 @@ TEST_P(UnnamedFileTest, RefusedLinkCanBeRepeatedAfterAFailover) {
   simulator().RunFor(1min);
   ASSERT_OK(LinkFile());
   ExpectContent();
+  ASSERT_OK(creator_.Close(file_));
 }
 
 TEST_P(UnnamedFileTest, OnlySnapshotsAfterTheLinkHaveTheFile) {
@@ -134,6 +135,7 @@ TEST_P(UnnamedFileTest, FileBelongsToTheQuotaOfItsDirectory) {
   ExpectSuccess({RemoveDirectory("/a/removed")});
   EXPECT_ERROR(LinkFile("/b"), ErrorCode::kCrossDevice);
   ASSERT_OK(LinkFile("/a"));
+  ASSERT_OK(creator_.Close(file_));
 }
 
 TEST_P(UnnamedFileTest, CreationNeedsAWritableDirectory) {
