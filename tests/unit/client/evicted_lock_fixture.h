@@ -4,12 +4,13 @@
 
 #include "support/client_files.h"
 #include "support/simulated_cluster.h"
+#include "support/task_runner.h"
 
 namespace epochfs {
 
 // Two shards on different servers, each with the files `lock` and `data` in one directory. The
 // tests evict `holder_`. Methods that return no task advance virtual time.
-class EvictedLockFixture : public testing::Test {
+class EvictedLockFixture : public testing::Test, public TaskRunner {
  protected:
   static constexpr pb::FileLock::Type kShared = pb::FileLock::SHARED;
   static constexpr pb::FileLock::Type kExclusive = pb::FileLock::EXCLUSIVE;
@@ -18,7 +19,8 @@ class EvictedLockFixture : public testing::Test {
 
   explicit EvictedLockFixture(FeatureLevel feature_level = kHighestFeatureLevel,
                               ClientOptions holder_options = {.process_id = kProcessId})
-      : cluster_(simulator_, {.shard_count = 2,
+      : TaskRunner(simulator_, tasks_),
+        cluster_(simulator_, {.shard_count = 2,
                               .metadata_server_count = 3,
                               .map = {.feature_level = feature_level}}),
         holder_(cluster_.AddClient(std::move(holder_options))) {
@@ -29,24 +31,6 @@ class EvictedLockFixture : public testing::Test {
       EXPECT_OK(RunTask(WriteFile(other_, path + "/data", "content")));
     }
     simulator_.RunFor(1s);  // The streams end.
-  }
-
-  template <typename T>
-  T RunTask(Task<T> task) {
-    return simulator_.Run(std::move(task));
-  }
-  // The result is set when `task` ends.
-  template <typename T>
-  std::shared_ptr<std::optional<T>> StartTask(Task<T> task) {
-    auto result = std::make_shared<std::optional<T>>();
-    tasks_.Spawn(
-        [result, task = std::move(task)]() mutable -> Task<> { result->emplace(co_await task); });
-    return result;
-  }
-  template <typename T>
-  T WaitForResult(const std::shared_ptr<std::optional<T>>& result) {
-    CHECK(simulator_.RunUntil([&] { return result->has_value(); }), "the task did not end");
-    return **result;
   }
 
   std::string GetDirectory(int shard_index) { return directories_.at(shard_index); }

@@ -7,6 +7,7 @@
 #include "support/client_files.h"
 #include "support/raw_session.h"
 #include "support/simulated_cluster.h"
+#include "support/task_runner.h"
 
 namespace epochfs {
 
@@ -14,25 +15,9 @@ namespace methods = metadata_methods;
 
 // A cluster with one shard, for tests of sessions, capabilities and files. Every file is in the
 // root directory. Methods that return no task advance virtual time.
-class SingleShardFixture : public testing::Test {
+class SingleShardFixture : public testing::Test, public TaskRunner {
  protected:
-  template <typename T>
-  T RunTask(Task<T> task) {
-    return simulator.Run(std::move(task));
-  }
-  // Starts `task` in the driver process. The result is set when it ends.
-  template <typename T>
-  std::shared_ptr<std::optional<T>> StartTask(Task<T> task) {
-    auto result = std::make_shared<std::optional<T>>();
-    tasks_.Spawn(
-        [result, task = std::move(task)]() mutable -> Task<> { result->emplace(co_await task); });
-    return result;
-  }
-  template <typename T>
-  T WaitForResult(const std::shared_ptr<std::optional<T>>& result) {
-    CHECK(simulator.RunUntil([&] { return result->has_value(); }), "the task did not end");
-    return **result;
-  }
+  SingleShardFixture() : TaskRunner(simulator, tasks_) {}
 
   RawSession& AddRawSession() { return raw_sessions_.emplace_back(cluster); }
   RawSession& AddPollingSession();

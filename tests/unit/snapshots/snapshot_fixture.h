@@ -6,12 +6,13 @@
 #include "support/client_files.h"
 #include "support/namespace_fixture.h"
 #include "support/snapshot_admin.h"
+#include "support/task_runner.h"
 
 namespace epochfs {
 
 // A cluster with /a to /d on different shards, two clients and an administrator. Methods that
 // return no task advance virtual time, and fail the test on an unexpected error.
-class SnapshotFixture : public NamespaceFixture {
+class SnapshotFixture : public NamespaceFixture, public TaskRunner {
  public:
   // For the rounds that a test runs itself. The authority lists such a snapshot as damaged.
   static constexpr uint64_t kManualSnapshotId = uint64_t{1} << 40;
@@ -19,29 +20,12 @@ class SnapshotFixture : public NamespaceFixture {
 
   explicit SnapshotFixture(const SimulatedClusterOptions& options = {.metadata_server_count = 3},
                            uint64_t seed = 1)
-      : NamespaceFixture(options, {}, seed, /*client_count=*/2) {}
+      : NamespaceFixture(options, {}, seed, /*client_count=*/2), TaskRunner(simulator(), tasks_) {}
 
   Client& writer() { return *clients()[0]; }
   Client& reader() { return *clients()[1]; }
   SnapshotAdmin& admin() { return admin_; }
 
-  template <typename T>
-  T RunTask(Task<T> task) {
-    return simulator().Run(std::move(task));
-  }
-  // Starts `task` in the driver process. The result is set when it ends.
-  template <typename T>
-  std::shared_ptr<std::optional<T>> StartTask(Task<T> task) {
-    auto result = std::make_shared<std::optional<T>>();
-    tasks_.Spawn(
-        [result, task = std::move(task)]() mutable -> Task<> { result->emplace(co_await task); });
-    return result;
-  }
-  template <typename T>
-  T WaitForResult(const std::shared_ptr<std::optional<T>>& result) {
-    CHECK(simulator().RunUntil([&] { return result->has_value(); }), "the task did not end");
-    return **result;
-  }
   // Runs until the next time that any process reaches `trace_point`.
   void RunUntilTracePoint(std::string_view trace_point);
 
