@@ -54,7 +54,7 @@ template <typename Request, typename Response>
 Task<Result<Response>> SnapshotReader::RunQuery(CallContext& call, const Request& request,
                                                 Query<Request, Response> query) {
   const uint64_t snapshot_id = request.header().snapshot_id();
-  SnapshotView view(shard_.runtime, snapshot_id);
+  SnapshotView view(shard_.runtime, snapshot_id, scan_table_);
   const auto body = [&](Transaction& transaction, RequestContext& /*context*/, Response& response) {
     return view.Read(transaction, [&](Transaction& snapshot) {
       return (this->*query)(snapshot, request, response);

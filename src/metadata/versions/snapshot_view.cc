@@ -45,11 +45,11 @@ class SnapshotView::ViewTransaction final : public ForwardingTransaction {
     const std::optional<Table> undo_table = GetUndoTable(partition.table);
     if (!undo_table) return base().Scan(partition, begin_key, visitor);
     if (GetOwnerCounter(partition) >= first_unissued_id_) return {};
-    ScanProgress& progress =
-        view_.scans_
-            .try_emplace({partition.table, partition.owner, std::string(begin_key)},
-                         ScanProgress{.next_key = std::string(begin_key)})
-            .first->second;
+    const ScanTable::Key key{view_.snapshot_id_, partition.table, partition.owner, begin_key};
+    std::shared_ptr<ScanTable::Scan>& scan = view_.scans_[key];
+    if (!scan) scan = view_.scan_table_->AcquireScan(key, view_.runtime_.GetTime());
+    view_.scan_table_->RetainIfSlow(scan, view_.runtime_.GetTime());
+    ScanTable::Scan& progress = *scan;
     for (size_t index = 0, chunk_count = 0;; ++chunk_count) {
       for (; index < progress.pairs.size(); ++index) {
         if (!visitor(progress.pairs[index].key, progress.pairs[index].value)) return {};
@@ -80,7 +80,7 @@ class SnapshotView::ViewTransaction final : public ForwardingTransaction {
 
   // Merges the next live rows with the next undo rows, as far as both reach.
   Status ReadChunk(Partition partition, Table undo_table, const std::string& begin_key,
-                   ScanProgress& progress) {
+                   ScanTable::Scan& progress) {
     std::map<std::string, std::optional<std::string>, std::less<>> values;
     std::optional<std::string> end_key;
     const Status live_status =

@@ -1,9 +1,6 @@
 #pragma once
 
-#include <map>
-#include <tuple>
-
-#include "runtime/key_value_store.h"
+#include "metadata/versions/scan_table.h"
 #include "runtime/runtime.h"
 #include "shard/shard_store.h"
 
@@ -15,8 +12,10 @@ namespace epochfs {
 // resumes in the next run of the body, so one view must last across all runs of a request.
 class SnapshotView {
  public:
-  SnapshotView(Runtime& runtime, uint64_t snapshot_id)
-      : runtime_(runtime), snapshot_id_(snapshot_id) {}
+  // Views with the same `scan_table` share their progress. Without one, a view uses its own.
+  SnapshotView(Runtime& runtime, uint64_t snapshot_id,
+               std::shared_ptr<ScanTable> scan_table = std::make_shared<ScanTable>())
+      : runtime_(runtime), snapshot_id_(snapshot_id), scan_table_(std::move(scan_table)) {}
 
   // Runs `body`, which must not write, on a Transaction that shows the snapshot. Other tables are
   // live. A RetryAfter of the body fails instead. Fails with kStale if the shard has no such cut.
@@ -32,16 +31,11 @@ class SnapshotView {
  private:
   class ViewTransaction;
 
-  // The snapshot's rows from a scan's first key up to next_key.
-  struct ScanProgress {
-    std::vector<KeyValue> pairs;
-    std::optional<std::string> next_key;  // nullopt at the end of the partition.
-  };
-
   Runtime& runtime_;
   uint64_t snapshot_id_;
   bool is_cut_missing_ = false;
-  std::map<std::tuple<Table, uint64_t, std::string>, ScanProgress> scans_;  // By first key.
+  std::shared_ptr<ScanTable> scan_table_;
+  std::map<ScanTable::Key, std::shared_ptr<ScanTable::Scan>> scans_;
 };
 
 }  // namespace epochfs

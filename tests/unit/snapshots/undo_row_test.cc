@@ -93,6 +93,20 @@ TEST(UndoScanTest, ListingSkipsAnyNumberOfLaterAndEarlierEntriesWithASmallCache)
   EXPECT_EQ(fixture.ReadSnapshot("after"), after);
 }
 
+TEST(UndoScanTest, RetriesContinueAScanThatOutlastsTheirTimeout) {
+  SnapshotFixture fixture({.shard_count = 1, .metadata = {.memory_budget_bytes = 1 * kMiB}});
+  fixture.ExpectSuccess({MakeFile("/a/first"), MakeFile("/a/second")});
+  const Tree before = fixture.CreateSnapshot("before");
+  fixture.CreateFiles("/a", 12000);
+  fixture.simulator().RunFor(1min);
+  fixture.cluster().GetActiveServer(ShardId{0}).disk().SetLatency({600ms, 600ms});
+  const Duration start_time = fixture.simulator().elapsed();
+  const auto tree = fixture.StartTask(ReadTree(fixture.reader(), "/.snapshots/before"));
+  ASSERT_TRUE(fixture.simulator().RunUntil([&] { return tree->has_value(); }, 2min));
+  EXPECT_EQ(fixture.WaitForResult(tree).value(), before);
+  EXPECT_GT(fixture.simulator().elapsed() - start_time, 10s) << "no request has timed out";
+}
+
 // Applies random changes, snapshots, deletions and failovers, and compares with the live trees.
 class SnapshotModel {
  public:
