@@ -9,6 +9,8 @@ namespace epochfs {
 namespace {
 
 constexpr Duration kSessionPollInterval = 100ms;
+// Covers the commits of a client with tens of thousands of streams.
+constexpr Duration kCheckTimeout = 10s;
 // Lets the next round arrive after the slowest shard has used all of kSynchronizationTimeout.
 constexpr Duration kRoundMargin = 5s;
 // Lets the authority receive the cause of a failure before its own timeout.
@@ -18,6 +20,12 @@ bool HasExclusiveStream(Session& session) {
   return std::ranges::any_of(session.grants.ListWriteGrants(), [](const HeldGrant* grant) {
     return grant->capability == pb::CAPABILITY_EXCLUSIVE_WRITE;
   });
+}
+
+void RevokeExclusiveStreams(Session& session) {
+  for (HeldGrant* grant : session.grants.ListWriteGrants()) {
+    if (grant->capability == pb::CAPABILITY_EXCLUSIVE_WRITE) CapabilityTable::RevokeGrant(*grant);
+  }
 }
 
 }  // namespace
@@ -69,9 +77,12 @@ Task<> CutService::SynchronizeSession(SessionPointer session, uint64_t snapshot_
   check.set_inode(ToInteger(MakeInodeId(shard_.shard_id, 0)));  // Names only the shard.
   check.set_pending_snapshot_id(snapshot_id);
   // A new session id discards the queued check. An eviction ends with the recovery of the streams.
+  const TimePoint revocation_time = shard_.runtime.GetDeadline(kCheckTimeout);
   const auto wait_until_check_is_obsolete = [&](uint64_t session_id) -> Task<> {
     do {
       co_await shard_.runtime.Sleep(kSessionPollInterval);
+      // SessionMonitor then decides whether the client or the servers cause the delay.
+      if (shard_.runtime.GetTime() >= revocation_time) RevokeExclusiveStreams(*session);
     } while (session->session_id == session_id && HasExclusiveStream(*session));
   };
   while (HasExclusiveStream(*session)) {

@@ -33,7 +33,8 @@ class CutService {
   Task<Result<pb::ListCutsResponse>> ListCuts(CallContext& call,
                                               const pb::ListCutsRequest& request);
 
-  // Returns once the client commits synchronously, or has no exclusive stream.
+  // Returns once the client commits synchronously, or has no exclusive stream. Revokes the
+  // streams of a client that does not answer.
   Task<> SynchronizeSession(SessionPointer session, uint64_t snapshot_id);
   // Fails unless `snapshot_id` is pending, and equals the `completed_id` of a round.
   Status CheckRound(uint64_t snapshot_id, uint64_t completed_id) const;

@@ -47,8 +47,8 @@ TEST_F(CutTest, WaitsForTheRecoveryOfADeadWriter) {
   EXPECT_EQ(ReadContent("/.snapshots/s" + path), "acknowledged");
 }
 
-TEST_F(CutTest, ErrorNamesAClientThatDoesNotCommit) {
-  RawSession session(cluster());
+// The session renews its lease, but answers no check and no revocation.
+void OpenIgnoredStream(RawSession& session) {
   session.StartPolling();
   pb::CreateRequest request;
   request.set_parent(ToInteger(kRootInodeId));
@@ -56,6 +56,25 @@ TEST_F(CutTest, ErrorNamesAClientThatDoesNotCommit) {
   request.set_mode(S_IFREG | 0644);
   request.set_should_open_stream(true);
   ASSERT_OK(session.Mutate(metadata_methods::kCreate, request));
+}
+
+TEST_F(CutTest, LiveClientThatDoesNotCommitIsEvicted) {
+  RawSession session(cluster());
+  OpenIgnoredStream(session);
+  const FileHandle file = OpenForWriting(path);
+  WriteAt(file, 0, "data");
+  const Duration start_time = simulator().elapsed();
+  ASSERT_OK(RunTask(admin().CreateSnapshot("s")));
+  EXPECT_LT(simulator().elapsed() - start_time, 40s);
+  EXPECT_TRUE(cluster().map().IsBlocklisted(session.instance_id()));
+  WriteAt(file, 4, "more");
+  EXPECT_EQ(ReadContent("/.snapshots/s" + path), "data");
+}
+
+TEST_F(CutTest, ErrorNamesAClientThatCannotBeEvicted) {
+  RawSession session(cluster());
+  OpenIgnoredStream(session);
+  for (SimulatedProcess* server : cluster().processes()) server->Crash();
   const Result<pb::Snapshot> result = RunTask(admin().CreateSnapshot("s"));
   ASSERT_TRUE(HasErrorCode(result, ErrorCode::kBusy));
   EXPECT_THAT(result.error().message,
