@@ -11,8 +11,17 @@ A full pool admits almost no change, so neither followed.
 so the usual compaction follows. In the same test, writes succeeded again within 45 s, and the pool had 2.2 MB.
 The simulated test fails without the fix on some seeds, depending on the table count at the removal.
 
-**Not tried.** A manual compaction rewrites a whole shard, and the next checkpoint uploads all of it to nodes that are full. A tombstone ratio for small
-tables would add compactions to every workload that deletes.
+## A pool that is not full
 
-**What remains.** While the pool is not full, an idle shard keeps the space of deleted rows until later changes cause a compaction. In a database with
-several levels, a few tombstones may not reach the level of their rows; that case has no test.
+That fix left the rows of an idle shard in a pool with free space, and so also on a single full node. Nothing bounded them below 8,192 rows of 64 KiB.
+
+| Option | Objection |
+| --- | --- |
+| Checkpoints every 30 s on every idle shard | They upload forever, and a few tombstones may never reach the level of their rows |
+| A lower trigger in RocksDB's tombstone collector | It adds compactions to every workload that deletes, and the pool still has the old checkpoint |
+| **An idle shard compacts if a third of its entries are tombstones, and writes a checkpoint if that saves a quarter** | Chosen. It rewrites at most two entries per tombstone, and never runs under load |
+
+The limit of 1 GiB keeps the compaction to seconds, because the checkpointer waits for it. In a larger database, 8,192 rows are less than half of the bytes.
+
+**What remains.** A shard keeps up to 128 KiB of journal and of deleted rows, or a quarter of its checkpoint. A few large rows among many small live ones
+stay until the usual compaction reaches them.

@@ -35,6 +35,14 @@ struct CheckpointFile {
   bool is_immutable = false;
 };
 
+// Tables are the immutable files.
+inline bool IsTableFile(std::string_view name) { return name.ends_with(".sst"); }
+
+// Whether ReclaimSpace compacts. It then rewrites at most two entries for each tombstone.
+constexpr bool HasManyTombstones(uint64_t tombstone_count, uint64_t entry_count) {
+  return tombstone_count > 0 && 3 * tombstone_count >= entry_count;
+}
+
 class KeyValueStore {
  public:
   virtual ~KeyValueStore() = default;
@@ -48,6 +56,9 @@ class KeyValueStore {
   virtual Task<Status> Write(std::vector<KeyUpdate> batch) = 0;
   // Makes completed writes durable.
   virtual Task<Status> Flush() = 0;
+  // Flushes, and drops the deleted rows if a third of the stored entries are tombstones. Returns
+  // the size of the immutable files that a checkpoint would have.
+  virtual Task<Result<uint64_t>> ReclaimSpace() = 0;
   // Changes KeyValueStoreOptions::memory_budget_bytes. Must not overlap CreateCheckpoint.
   virtual Task<Status> SetMemoryBudget(uint64_t budget_bytes) = 0;
   // Creates `directory` with a copy of the store that includes every completed write.

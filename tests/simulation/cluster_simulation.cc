@@ -194,7 +194,9 @@ void ClusterSimulation::ExpectLiveness() {
   if (snapshots_ != nullptr && !simulator_.RunUntil(has_space, 1min)) {
     // They retain a file with which a fault has filled the nodes.
     simulator_.driver().ReachTracePoint("workload.snapshots_deleted_on_full_pool");
-    simulator_.Run(CheckOutcome(fixture_.DrawClient(), snapshots_->DeleteAllSnapshots()));
+    Client& client = fixture_.DrawClient();
+    EXPECT_OK(simulator_.Run(snapshots_->VerifyState(client)));
+    simulator_.Run(CheckOutcome(client, snapshots_->DeleteAllSnapshots()));
   }
   EXPECT_TRUE(simulator_.RunUntil(has_space));
   simulator_.RunFor(1s);  // The shards receive that map.

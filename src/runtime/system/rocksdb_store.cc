@@ -28,14 +28,14 @@ namespace {
 // tombstones, so that scans of ranges with many deleted keys stay fast.
 constexpr size_t kDeletionTriggerCount = 8192;
 constexpr size_t kDeletionWindowSize = 16384;
+// A larger database has enough tombstones for that trigger before much of it is garbage.
+constexpr uint64_t kMaxManualCompactionBytes = 1 * kGiB;
 // The block cache is emptied once it exceeds this multiple of the compressed tables.
 constexpr uint64_t kMaxCacheToTableRatio = 8;
 constexpr uint64_t kMinFreeBytes = 256 * kKiB;
 constexpr double kBloomBitsPerKey = 10;
 constexpr uint64_t kVerificationMemoryBudget = 4 * kMiB;
 constexpr int kVerificationOpenFileCount = 20;
-
-bool IsTableFile(std::string_view name) { return name.ends_with(".sst"); }
 
 // Replaces RocksDB's file logger, which fails an assertion once a write to its file has failed.
 class ProcessLogger final : public rocksdb::Logger {
@@ -157,11 +157,22 @@ Status ApplyMemoryBudget(rocksdb::DB& database, uint64_t budget_bytes) {
        {"target_file_size_base", std::to_string(options.target_file_size_base)}}));
 }
 
+uint64_t GetTableBytes(rocksdb::DB& database) {
+  uint64_t table_bytes = 0;
+  database.GetIntProperty(rocksdb::DB::Properties::kLiveSstFilesSize, &table_bytes);
+  return table_bytes;
+}
+
+// Returns the maximum after an error, which the next write then reports.
+uint64_t GetFreeBytes(const rocksdb::DB& database) {
+  std::error_code error;
+  return std::filesystem::space(database.GetName(), error).available;
+}
+
 // The blocks of compacted tables stay cached until the cache is full, so the memory of a small
 // database would grow for hours.
 void EvictObsoleteBlocks(rocksdb::DB& database) {
-  uint64_t table_bytes = 0;
-  database.GetIntProperty(rocksdb::DB::Properties::kLiveSstFilesSize, &table_bytes);
+  const uint64_t table_bytes = GetTableBytes(database);
   rocksdb::Cache* cache = GetBlockCache(database.GetOptions());
   if (cache->GetUsage() > kMaxCacheToTableRatio * table_bytes) cache->EraseUnRefEntries();
 }
@@ -171,8 +182,7 @@ Status PrepareFlush(rocksdb::DB& database) {
   EvictObsoleteBlocks(database);
   uint64_t memtable_bytes = 0;
   database.GetIntProperty(rocksdb::DB::Properties::kCurSizeAllMemTables, &memtable_bytes);
-  std::error_code error;  // The result is then the maximum, and the flush reports the error.
-  const uint64_t free_bytes = std::filesystem::space(database.GetName(), error).available;
+  const uint64_t free_bytes = GetFreeBytes(database);
   if (free_bytes >= memtable_bytes + kMinFreeBytes) return {};
   return MakeError(ErrorCode::kNoSpace, "the disk of {} has free_bytes={}", database.GetName(),
                    free_bytes);
@@ -181,6 +191,25 @@ Status PrepareFlush(rocksdb::DB& database) {
 Status FlushMemtables(rocksdb::DB& database) {
   RETURN_IF_ERROR(PrepareFlush(database));
   return ConvertStatus(database.Flush(rocksdb::FlushOptions()));
+}
+
+Result<uint64_t> CompactTombstones(rocksdb::DB& database) {
+  RETURN_IF_ERROR(FlushMemtables(database));
+  const uint64_t table_bytes = GetTableBytes(database);
+  if (table_bytes > kMaxManualCompactionBytes ||
+      table_bytes + kMinFreeBytes > GetFreeBytes(database)) {
+    return table_bytes;
+  }
+  rocksdb::TablePropertiesCollection tables;
+  RETURN_IF_ERROR(ConvertStatus(database.GetPropertiesOfAllTables(&tables)));
+  rocksdb::TableProperties total;
+  for (const auto& [name, properties] : tables) total.Add(*properties);
+  if (!HasManyTombstones(total.num_deletions, total.num_entries)) return table_bytes;
+  rocksdb::CompactRangeOptions options;
+  // Otherwise a table that only moves to the last level keeps its tombstones.
+  options.bottommost_level_compaction = rocksdb::BottommostLevelCompaction::kForceOptimized;
+  RETURN_IF_ERROR(ConvertStatus(database.CompactRange(options, nullptr, nullptr)));
+  return GetTableBytes(database);
 }
 
 Result<std::vector<CheckpointFile>> WriteCheckpoint(rocksdb::DB& database,
@@ -245,6 +274,7 @@ class RocksDbStore final : public KeyValueStore {
   }
 
   ~RocksDbStore() override {
+    state_->database->DisableManualCompaction();  // Ends the one that holds the mutex.
     const std::unique_lock lock(state_->mutex);
     state_->database.reset();
   }
@@ -266,6 +296,7 @@ class RocksDbStore final : public KeyValueStore {
     return RunOnWorker(WriteUpdates, std::move(batch));
   }
   Task<Status> Flush() override { return RunOnWorker(FlushMemtables); }
+  Task<Result<uint64_t>> ReclaimSpace() override { return RunOnWorker(CompactTombstones); }
   Task<Status> SetMemoryBudget(uint64_t budget_bytes) override {
     return RunOnWorker(ApplyMemoryBudget, budget_bytes);
   }

@@ -257,6 +257,13 @@ Task<> LocalReplica::RunFlushes() {
   }
 }
 
+Task<Result<uint64_t>> LocalReplica::ReclaimSpace() {
+  CO_RETURN_IF_ERROR(co_await Flush());
+  const Semaphore::Permit permit = co_await sync_mutex_.Acquire();
+  if (!database_) co_return MakeError(ErrorCode::kUnavailable, "{} is closed", directory_);
+  co_return co_await database_->ReclaimSpace();
+}
+
 Task<> LocalReplica::RunSyncs() {
   for (uint64_t synced_offset = 0;;) {
     while (synced_offset == sync_offset_) co_await sync_requested_.Wait();

@@ -47,6 +47,8 @@ class LocalReplica {
   Task<> WaitForBufferSpace();
   // Moves the write buffer into the key-value store.
   Task<Status> Flush();
+  // Flushes, and calls KeyValueStore::ReclaimSpace.
+  Task<Result<uint64_t>> ReclaimSpace();
   // Makes the replica durable in the background, once for each `offset` that it has reached.
   void RequestSync(uint64_t offset);
 

@@ -67,14 +67,19 @@ Task<> Checkpointer::WaitUntilDue() {
   JournalManifest& manifest = shard_.manifest;
   const uint64_t due_sequence = manifest.last_sequence() + kMaxBatchCount;
   const TimePoint due_time = runtime_.GetDeadline(kMaxInterval);
+  TimePoint shrink_time = due_time;
   while (true) {
     co_await runtime_.WaitUntil(manifest.write_added(), runtime_.GetDeadline(1s));
     // This task makes every commit of the manifest, because none may overlap an upload.
     if (manifest.feature_level() < shard_.writer.storage.map().feature_level())
       co_await manifest.Commit(manifest.checkpoint(), manifest.begin_offset());
     const uint64_t new_bytes = manifest.end_offset() - manifest.checkpoint().journal_offset();
-    // Deleted rows keep their space until the database has flushed enough tables to compact them.
-    // A full pool admits no change that would cause those flushes, so checkpoints must.
+    // The removal of a few large rows journals too little for a checkpoint or a compaction.
+    if (runtime_.GetTime() >= shrink_time && new_bytes < SpaceBudget::kMinJournalQuota) {
+      if (co_await ShrinkDatabase()) co_return;
+      shrink_time = runtime_.GetDeadline(kMaxInterval);
+    }
+    // A full pool admits no change that would flush tables and so cause a compaction.
     const bool may_free_space =
         manifest.end_offset() - manifest.begin_offset() >= SpaceBudget::kMinJournalQuota ||
         shard_.writer.storage.map().pool(PoolId::kMetadata).is_full();
@@ -85,6 +90,18 @@ Task<> Checkpointer::WaitUntilDue() {
       co_return;
     }
   }
+}
+
+Task<bool> Checkpointer::ShrinkDatabase() {
+  uint64_t checkpoint_bytes = 0;
+  for (const pb::Checkpoint::File& file : shard_.manifest.checkpoint().files()) {
+    if (IsTableFile(file.name())) checkpoint_bytes += file.size();
+  }
+  const uint64_t min_saved_bytes = std::max(checkpoint_bytes / 4, SpaceBudget::kMinJournalQuota);
+  if (checkpoint_bytes < min_saved_bytes) co_return false;
+  // After an error, the next checkpoint reports the state of the disk.
+  const Result<uint64_t> table_bytes = co_await shard_.replica.ReclaimSpace();
+  co_return table_bytes && *table_bytes + min_saved_bytes <= checkpoint_bytes;
 }
 
 // Keeps most feed records out of the checkpoint.

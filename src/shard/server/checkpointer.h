@@ -31,6 +31,8 @@ class Checkpointer {
 
  private:
   Task<> WaitUntilDue();
+  // Drops deleted rows, and returns whether a new checkpoint would be much smaller than the last.
+  Task<bool> ShrinkDatabase();
   Task<bool> ReleaseFeedRecords();
   Task<bool> FlushJournal();
   Task<> SealJournal();

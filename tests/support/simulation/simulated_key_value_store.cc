@@ -45,6 +45,7 @@ class SimulatedKeyValueStore final : public KeyValueStore {
       Fields table;
       CO_RETURN_IF_ERROR(co_await ReadFields(table_names_.back(), table));
       ApplyTable(table);
+      CountEntries(table);
     }
     co_return {};
   }
@@ -98,6 +99,18 @@ class SimulatedKeyValueStore final : public KeyValueStore {
     co_return co_await WriteTable();
   }
 
+  Task<Result<uint64_t>> ReclaimSpace() override {
+    const Semaphore::Permit permit = co_await file_mutex_.Acquire();
+    CO_RETURN_IF_ERROR(co_await WriteTable());
+    if (HasManyTombstones(tombstone_count_, entry_count_))
+      CO_RETURN_IF_ERROR(co_await WriteTable(/*must_compact=*/true));
+    uint64_t table_bytes = 0;
+    for (const std::string& name : table_names_) {
+      if (const SimulatedFile* file = disk_.FindFile(GetPath(name))) table_bytes += file->size();
+    }
+    co_return table_bytes;
+  }
+
   Task<Result<std::vector<CheckpointFile>>> CreateCheckpoint(std::string directory) override {
     const Semaphore::Permit permit = co_await file_mutex_.Acquire();
     if (co_await disk_.ListDirectory(directory)) co_return MakeSystemError(EEXIST, directory);
@@ -147,6 +160,13 @@ class SimulatedKeyValueStore final : public KeyValueStore {
     }
   }
 
+  void CountEntries(const Fields& table) {
+    for (int index = 0; index < table.field_count(); ++index) {
+      tombstone_count_ += table.field(index).number() == kDeletedKey ? 1 : 0;
+      entry_count_ += table.field(index).number() != kValue ? 1 : 0;
+    }
+  }
+
   Task<Status> ReadFields(std::string_view name, Fields& fields) {
     const Result<std::string> content = co_await disk_.ReadFile(GetPath(name));
     if (HasErrorCode(content, ErrorCode::kIo)) co_return std::unexpected(content.error());
@@ -173,15 +193,20 @@ class SimulatedKeyValueStore final : public KeyValueStore {
   }
 
   // Adds a table with the unflushed updates, or replaces all tables. Requires file_mutex_.
-  Task<Status> WriteTable() {
+  Task<Status> WriteTable(bool must_compact = false) {
     const int flushed_field_count = unflushed_updates_.field_count();
-    if (flushed_field_count == 0) co_return {};
-    const bool should_compact = table_names_.size() == kMaxTableCount;
+    if (flushed_field_count == 0 && !must_compact) co_return {};
+    const bool should_compact = must_compact || table_names_.size() == kMaxTableCount;
     std::vector<std::string> live_names;
     std::vector<std::string> obsolete_names;
     (should_compact ? obsolete_names : live_names) = table_names_;
     live_names.push_back(fmt::format("{:06}.sst", ++last_table_number_));
     std::string table = should_compact ? EncodeAllValues() : EncodeFile(unflushed_updates_);
+    CountEntries(unflushed_updates_);
+    if (should_compact) {
+      tombstone_count_ = 0;
+      entry_count_ = values_.size();
+    }
     CO_RETURN_IF_ERROR(co_await disk_.ReplaceFile(GetPath(live_names.back()), std::move(table)));
     CO_RETURN_IF_ERROR(co_await WriteManifest(live_names));
     table_names_ = std::move(live_names);
@@ -199,6 +224,8 @@ class SimulatedKeyValueStore final : public KeyValueStore {
   Fields unflushed_updates_;
   std::vector<std::string> table_names_;
   uint64_t last_table_number_ = 0;
+  uint64_t entry_count_ = 0;  // Of all tables, with their tombstones.
+  uint64_t tombstone_count_ = 0;
   Semaphore file_mutex_{1};
 };
 

@@ -186,6 +186,25 @@ TEST_P(RuntimeContractTest, KeyValueStoreKeepsFlushedBatches) {
   });
 }
 
+TEST_P(RuntimeContractTest, KeyValueStoreReclaimsTheSpaceOfDeletedRows) {
+  RunTest([&]() -> Task<> {
+    CO_ASSERT_OK_AND_ASSIGN(auto store, co_await disk().OpenKeyValueStore(GetPath("store"), {}));
+    std::vector<KeyUpdate> insertions{{"a", "1"}};
+    std::vector<KeyUpdate> deletions;
+    for (int index = 0; index < 20; ++index) {
+      insertions.push_back({fmt::format("b{}", index), runtime().GetSecureRandomBytes(50 * kKiB)});
+      deletions.push_back({insertions.back().key, std::nullopt});
+    }
+    CO_ASSERT_OK(co_await store->Write(std::move(insertions)));
+    CO_ASSERT_OK_AND_ASSIGN(uint64_t table_bytes, co_await store->ReclaimSpace());
+    EXPECT_GT(table_bytes, 1000 * kKiB);
+    CO_ASSERT_OK(co_await store->Write(std::move(deletions)));
+    CO_ASSERT_OK_AND_ASSIGN(table_bytes, co_await store->ReclaimSpace());
+    EXPECT_LT(table_bytes, 4 * kKiB);
+    EXPECT_EQ(co_await FormatRange(*store), "a=1;");
+  });
+}
+
 TEST_P(RuntimeContractTest, DamagedCheckpointFailsVerificationOrHasItsContent) {
   RunTest([&]() -> Task<> {
     CO_ASSERT_OK_AND_ASSIGN(auto store, co_await disk().OpenKeyValueStore(GetPath("store"), {}));

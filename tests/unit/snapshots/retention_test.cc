@@ -309,8 +309,22 @@ TEST_F(RefusedCheckpointTest, RemovalsThatPreserveRowsLeaveSpaceToDeleteTheSnaps
   ASSERT_TRUE(cluster().RunUntilHealthy());
   ExpectAllSpaceReturns();
   for (const PoolId pool_id : kAllPools) EXPECT_FALSE(cluster().map().pool(pool_id).is_full());
+  EXPECT_THAT(ListProblemCodes(), testing::IsEmpty());
   WriteContent("/a/new", MakeContent('a'));
   CreateSnapshot("new");
+}
+
+// No pool is full, and the removals journal too little to make a checkpoint due.
+TEST_F(RetentionTest, IdleShardReturnsTheSpaceOfDeletedRows) {
+  for (int index = 0; index < 100; ++index) {
+    const std::string path = fmt::format("/a/file-{}", index);
+    ExpectSuccess({MakeFile(path),
+                   SetXattr(path, "user.key", simulator().driver().GetSecureRandomBytes(30'000))});
+  }
+  CreateSnapshot("s");
+  simulator().RunFor(2min);
+  DeleteSnapshot("s");
+  ExpectAllSpaceReturns();
 }
 
 }  // namespace

@@ -4,6 +4,7 @@
 
 #include "map/health_problem.h"
 #include "runtime/for_each.h"
+#include "shard/store/space_budget.h"
 
 namespace epochfs {
 namespace {
@@ -116,6 +117,16 @@ void SnapshotFixture::ExpectAllSpaceReturns() {
   EXPECT_EQ(report.retained_segment_count, 0);
   EXPECT_EQ(GetUsedBytes(), 0);
   EXPECT_TRUE(ListSnapshots().empty());
+  // A shard keeps a journal and a checkpoint that are too small to be worth another checkpoint.
+  const uint64_t max_metadata_bytes =
+      cluster().map().shard_count() * 3 * SpaceBudget::kMinJournalQuota;
+  const auto get_metadata_bytes = [&] {
+    const auto status = RunTask(cluster().client().Call(kGetClusterStatus, {}));
+    return status.value().pool_used_bytes(ToInteger(PoolId::kMetadata));
+  };
+  for (int count = 0; count < 12 && get_metadata_bytes() > max_metadata_bytes; ++count)
+    simulator().RunFor(10s);
+  EXPECT_LE(get_metadata_bytes(), max_metadata_bytes);
 }
 
 Task<Status> SnapshotFixture::SynchronizeWriters(uint32_t shard_index) {
