@@ -106,4 +106,19 @@ check_defect 'a lost cut that passes as deleted' snapshots_test '*.ShardThatHasL
   src/metadata/snapshots/snapshot_reader.cc '!state.is_readable()' 'true'
 check_defect 'a cut after the deletion' snapshots_test '*.CutThatArrivesAfter*' \
   "$cut" 'cuts_.FinishRounds(request.snapshot_id());' ''
+check_defect 'waiting for a client without a limit' snapshots_test '*.LiveClientThatDoesNot*' \
+  "$cut" 'CapabilityTable::RevokeGrant(*grant);' '(void)grant;'
+check_defect 'restarting a scan at each retry' snapshots_test '*.RetriesContinueAScan*' \
+  src/metadata/snapshots/snapshot_reader.cc 'snapshot_id, scan_table_)' 'snapshot_id)'
+check_defect 'deleted rows on an idle shard' snapshots_test '*.IdleShardReturns*' \
+  src/shard/server/checkpointer.cc 'if (co_await ShrinkDatabase()) co_return;' ''
+
+check_defect 'coding during the recovery of shares' client_test '*.NoSegmentIsCodedUntil*' \
+  src/metadata/coding/segment_coder.cc 'RETURN_IF_ERROR(CheckSharesAreKnown(transaction));' ''
+check_defect 'reading every replica of a source' coding_test '*.OnlyOneReplicaIsRead' \
+  src/storage/store/segment_reader.cc 'scope == VerificationScope::kHeaders' '(void)scope, false'
+check_defect 'the same concurrency for any node count' coding_test '*.BusyNodesEncode*' \
+  src/metadata/coding/segment_coder.cc '2 * map.nodes().size()' '0 * map.nodes().size()'
+check_defect 'compacting what is about to be coded' coding_test '*.ContainersAreNotCompacted*' \
+  src/storage/store/space_reclaimer.cc 'kPostponementDuration = 1min' 'kPostponementDuration = 0s'
 exit "$exit_code"

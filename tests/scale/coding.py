@@ -9,13 +9,16 @@ import subprocess
 import sys
 import tempfile
 import time
+from collections import Counter
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing, contextmanager
+from itertools import cycle
 from pathlib import Path
 
 from checker.faults import has_problem
 from harness import Cluster, wait_until
+from scale.periods import format_median, measure_periods
 
 MIB = 1 << 20
 STREAM_COUNT = 8
@@ -25,6 +28,10 @@ RANGE_SIZE = 4 * MIB
 SIZE_CLASSES = [(0.5, 4096), (0.4, 65536), (0.095, MIB), (0.005, 16 * MIB)]
 MIN_FILE_SIZE = 256
 TIMEOUT_S = 600
+PERIOD_S = 4
+# The phase of each period. Replicas are released up to 12 s after their encoding.
+CYCLE = ["off"] * 3 + ["start"] * 2 + ["on"] * 4 + ["stop"] * 3
+LATENCY_KEYS = ("p50_ms", "p99_ms", "p999_ms")
 
 
 @contextmanager
@@ -183,22 +190,31 @@ def run_file_sizes(options: argparse.Namespace) -> None:
 
 def run_main_job(options: argparse.Namespace) -> None:
     """Alternate periods in which a backlog of large files is coded with periods without coding."""
-    bench = ("bench", "--rate", options.rate, "--warmup", 2, "--seconds", 5)
-    size = options.size_mib * MIB
     with start_cluster(options) as cluster:
-        write_streams(cluster, size)
-        cluster.run_json(*bench)  # It warms up the cluster.
-        for _ in range(REPEAT_COUNT):
-            cluster.run("pool", "set-coding", "data", "--off")
-            wait_until_released(cluster, size)
-            plain_report = cluster.run_json(*bench)
-            start_time, coded_bytes = time.monotonic(), get_pool_bytes(cluster, "coded_bytes")
-            cluster.run("pool", "set-coding", "data", "--delay", 0)
-            report = cluster.run_json(*bench)
-            coded_bytes = get_pool_bytes(cluster, "coded_bytes") - coded_bytes
-            rate = coded_bytes / MIB / (time.monotonic() - start_time)
-            p99_ms = f"{plain_report['p99_ms']:.1f},{report['p99_ms']:.1f}"
-            print(f"main_job p99_ms_without_and_with_coding={p99_ms} coded_mib_per_s={rate:.0f}")
+        write_streams(cluster, options.size_mib * MIB)
+        cluster.run("pool", "set-coding", "data", "--delay", 86400)  # Creates the coded groups.
+
+        def start_period(index: int) -> None:
+            if index % len(CYCLE) == CYCLE.index("start"):
+                cluster.run("pool", "set-coding", "data", "--delay", 0)
+            elif index % len(CYCLE) == CYCLE.index("stop"):
+                cluster.run("pool", "set-coding", "data", "--off")
+
+        period_count = options.cycle_count * len(CYCLE) + CYCLE.index("start")
+        job_options = ("--rate", options.rate)
+        periods = measure_periods(cluster, job_options, PERIOD_S, period_count, start_period)
+    for phase in ("off", "on"):
+        selected = [period for period, name in zip(periods, cycle(CYCLE)) if name == phase]
+        totals = sum((period.increases for period in selected), Counter[str]())
+        duration_s = PERIOD_S * len(selected)
+        print(
+            f"main_job coding={phase}",
+            *(format_median(key, [row.report[key] for row in selected]) for key in LATENCY_KEYS),
+            *(
+                f"{name}_mib_per_s={totals[f'storage_{name}_bytes_total'] / MIB / duration_s:.1f}"
+                for name in ("encoded", "disk_read", "disk_written", "compacted")
+            ),
+        )
 
 
 def main() -> int:
@@ -209,6 +225,7 @@ def main() -> int:
     parser.add_argument("--node-count", type=int, default=18)
     parser.add_argument("--size-mib", type=int, default=4096, help="of the large files together")
     parser.add_argument("--rate", type=int, default=1000, help="of the main job, in files/s")
+    parser.add_argument("--cycle-count", type=int, default=4, help="of 48 s each, in `main`")
     options = parser.parse_args()
     for case in options.cases:
         cases[case](options)

@@ -20,8 +20,8 @@ constexpr Duration kPollInterval = 1s;
 constexpr Duration kBudgetPollInterval = 100ms;
 constexpr Duration kUrgentDelay = 10min;
 constexpr Duration kEncodeTimeout = 60s;
-constexpr size_t kBatchSize = 256;
-constexpr size_t kAttemptConcurrency = 8;
+constexpr size_t kMinAttemptConcurrency = 8;
+constexpr size_t kBatchSizePerAttempt = 32;  // A batch ends with its slowest attempt.
 // A segment counts twice against the pool until its replicas are released. These bound that excess,
 // for all shards together to a part of the available space.
 constexpr uint64_t kMaxUnreleasedBytes = 4 * kGiB;
@@ -32,6 +32,11 @@ constexpr uint64_t kMinQuotaBudgetBytes = 8 * kMiB;
 
 const Counter kAbortedCount("epochfs_metadata_aborted_stripes_total",
                             "Attempts to code a segment that failed and are repeated.");
+
+// A busy node encodes one segment at a time, so the shards together keep two in flight for each.
+size_t GetAttemptConcurrency(const ClusterMap& map) {
+  return std::max(kMinAttemptConcurrency, 2 * map.nodes().size() / map.shard_count());
+}
 
 }  // namespace
 
@@ -87,7 +92,7 @@ Task<Result<bool>> SegmentCoder::ProcessDueTasks(size_t failure_count) {
   if (tasks.empty()) co_return false;
   CO_ASSIGN_OR_RETURN(const uint64_t budget_bytes, co_await ComputeByteBudget());
   CO_RETURN_IF_ERROR(co_await ForEachConcurrently(
-      tasks, kAttemptConcurrency,
+      tasks, GetAttemptConcurrency(shard_.map()),
       [&](const WaitingTask& task) { return ProcessTask(task, budget_bytes); }));
   next_row_ids_[failure_count] = tasks.back().row_id + 1;
   co_return true;
@@ -100,6 +105,7 @@ Result<std::vector<SegmentCoder::WaitingTask>> SegmentCoder::ListDueTasks(
   if (policy.is_urgent()) delay = std::min(delay, kUrgentDelay);
   if (failure_count > 0) delay = kCodingRetryDelays[failure_count - 1];
   const int64_t now_ns = shard_.runtime.GetWallTimeNs();
+  const size_t batch_size = kBatchSizePerAttempt * GetAttemptConcurrency(shard_.map());
   std::vector<WaitingTask> tasks;
   Status status;
   RETURN_IF_ERROR(
@@ -112,7 +118,7 @@ Result<std::vector<SegmentCoder::WaitingTask>> SegmentCoder::ListDueTasks(
                          if (!status || std::abs(now_ns - task.time_ns()) < delay.count())
                            return false;
                          tasks.push_back({DecodeKey(key), std::move(task)});
-                         return tasks.size() < kBatchSize;
+                         return tasks.size() < batch_size;
                        }));
   RETURN_IF_ERROR(status);
   return tasks;

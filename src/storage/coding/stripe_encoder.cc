@@ -15,11 +15,13 @@ namespace {
 
 constexpr Duration kMapTimeout = 4s;
 constexpr Duration kAppendTimeout = 15s;
-// Each source byte is read four times and written at least 1.25 times. While clients write to it, a
-// node encodes 4 MiB a second, or 32 MiB if some node is nearly full.
+// Each source byte is read once and written at least 1.25 times. While clients write to it, a node
+// encodes 2 MiB a second, or 32 MiB if some node is nearly full. See
+// journal/coding-beside-writers.md.
 constexpr Duration kBusyDuration = 5s;  // A pause of one node says little about the other members.
-constexpr Duration kBusyTimePerByte = 240ns;
-constexpr Duration kUrgentBusyTimePerByte = 30ns;
+constexpr Duration kBusyTimePerByte = 200ns;  // For each byte that is read or written.
+constexpr Duration kUrgentBusyTimePerByte = 10ns;
+constexpr uint64_t kBusyReadSize = 256 * kKiB;  // A small commit may wait for one such read.
 constexpr Duration kMaxQueueDuration =
     30s;  // Leaves time for the encoding before the shard's timeout.
 
@@ -75,7 +77,7 @@ Task<Result<pb::EncodeSegmentResponse>> StripeEncoder::EncodeSegment(
                         "length={} is not within the {} bytes of segment_id={}", request.length(),
                         source->length(), key.segment_id);
   }
-  CO_RETURN_IF_ERROR(co_await PauseWhileBusy(request.length()));
+  CO_ASSIGN_OR_RETURN(const Semaphore::Permit permit, co_await WaitForTurn());
   CO_RETURN_IF_ERROR(co_await comparer_.ConfirmContent(*source, holders));
   runtime.ReachTracePoint("coding.source_confirmed");
   for (uint64_t offset = 0; offset < GetFragmentSize(group.code, request.length());
@@ -89,18 +91,44 @@ Task<Result<pb::EncodeSegmentResponse>> StripeEncoder::EncodeSegment(
   co_return pb::EncodeSegmentResponse();
 }
 
-Task<Status> StripeEncoder::PauseWhileBusy(uint64_t length) {
-  Runtime& runtime = connections_.runtime();
-  const TimePoint deadline = runtime.GetDeadline(kMaxQueueDuration);
-  const Semaphore::Permit permit = co_await pause_mutex_.Acquire();
-  if (runtime.GetTime() >= deadline)
+bool StripeEncoder::IsBusy() const { return throttle_.HasClientWriteWithin(kBusyDuration); }
+
+Task<Result<Semaphore::Permit>> StripeEncoder::WaitForTurn() {
+  const TimePoint deadline = connections_.runtime().GetDeadline(kMaxQueueDuration);
+  Semaphore::Permit permit = co_await busy_mutex_.Acquire();
+  if (connections_.runtime().GetTime() >= deadline)
     co_return MakeError(ErrorCode::kUnavailable, "node_id={} has too many segments to encode",
                         node_epoch_.node_id());
-  if (!throttle_.HasClientWriteWithin(kBusyDuration)) co_return {};
-  const bool is_urgent = node_epoch_.map().pool(PoolId::kData).coding().is_urgent();
-  co_await runtime.Sleep(static_cast<int64_t>(length) *
-                         (is_urgent ? kUrgentBusyTimePerByte : kBusyTimePerByte));
+  if (!IsBusy()) permit.reset();
+  co_return permit;
+}
+
+Task<Status> StripeEncoder::PauseWhileBusy(uint64_t size) {
+  if (!IsBusy()) co_return {};
+  const pb::CodingPolicy& policy = node_epoch_.map().pool(PoolId::kData).coding();
+  if (!policy.is_enabled()) {
+    co_return MakeError(ErrorCode::kUnavailable, "coding is disabled at epoch={}",
+                        node_epoch_.map().epoch());
+  }
+  co_await connections_.runtime().Sleep(static_cast<int64_t>(size) * (policy.is_urgent()
+                                                                          ? kUrgentBusyTimePerByte
+                                                                          : kBusyTimePerByte));
   co_return {};
+}
+
+// Cold data bypasses the cache, where it would replace what clients read.
+Task<Result<BytesList>> StripeEncoder::ReadSource(const Segment& source, uint64_t offset,
+                                                  uint64_t length) {
+  BytesList payload;
+  for (const uint64_t end_offset = offset + length; offset < end_offset;) {
+    const uint64_t size = std::min(end_offset - offset, IsBusy() ? kBusyReadSize : length);
+    CO_RETURN_IF_ERROR(co_await PauseWhileBusy(size));
+    CO_ASSIGN_OR_RETURN(BytesList slices, co_await store_.reader().ReadPayload(
+                                              source, offset, size, CachePolicy::kBypassCache));
+    std::ranges::move(slices, std::back_inserter(payload));
+    offset += size;
+  }
+  co_return payload;
 }
 
 Result<ReplicaGroup> StripeEncoder::GetCodedGroup(const pb::EncodeSegmentRequest& request) const {
@@ -127,9 +155,9 @@ Task<Status> StripeEncoder::EncodeRecords(const pb::EncodeSegmentRequest& reques
   std::vector<BytesList> data_ranges(code.data_count);
   for (size_t index = 0; index < code.data_count; ++index) {
     const uint64_t begin_offset = std::min(request.length(), (index * fragment_size) + offset);
-    CO_ASSIGN_OR_RETURN(data_ranges[index],
-                        co_await store_.reader().ReadPayload(
-                            source, begin_offset, std::min(size, request.length() - begin_offset)));
+    CO_ASSIGN_OR_RETURN(
+        data_ranges[index],
+        co_await ReadSource(source, begin_offset, std::min(size, request.length() - begin_offset)));
   }
   auto encode = [code, size, ranges = std::move(data_ranges)]() mutable {
     return EncodeRanges(code, std::move(ranges), size);
@@ -150,8 +178,7 @@ Task<Status> StripeEncoder::EncodeRecords(const pb::EncodeSegmentRequest& reques
   header.set_source_length(request.length());
   header.mutable_checksums()->Assign(records.checksums.begin(), records.checksums.end());
   // Members may share a host or a link, so a busy cluster gets no burst of all fragments.
-  const size_t concurrency =
-      throttle_.HasClientWriteWithin(kBusyDuration) ? 1 : code.fragment_count();
+  const size_t concurrency = IsBusy() ? 1 : code.fragment_count();
   co_return co_await ForEachConcurrently(
       records.fragments, concurrency, [&](const FragmentRange& fragment) {
         *append.mutable_grant() = request.grants(static_cast<int>(fragment.index));
@@ -162,6 +189,7 @@ Task<Status> StripeEncoder::EncodeRecords(const pb::EncodeSegmentRequest& reques
 }
 
 Task<Status> StripeEncoder::SendRecord(pb::AppendRequest request, Bytes payload) {
+  CO_RETURN_IF_ERROR(co_await PauseWhileBusy(payload.size()));
   CO_ASSIGN_OR_RETURN(const Address address,
                       GetNodeAddress(node_epoch_.map(), NodeId{request.node_id()}));
   const RpcClient rpc(connections_, map_client_.identity());

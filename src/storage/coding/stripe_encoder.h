@@ -29,8 +29,13 @@ class StripeEncoder {
  private:
   // Returns the group that the grants of `request` name.
   Result<ReplicaGroup> GetCodedGroup(const pb::EncodeSegmentRequest& request) const;
-  // Limits the encoding rate while clients write to the node. Fails if the queue is too long.
-  Task<Status> PauseWhileBusy(uint64_t length);
+  bool IsBusy() const;
+  // While clients write to the node, it encodes one segment at a time, which holds the returned
+  // permit. Fails if the queue is too long.
+  Task<Result<Semaphore::Permit>> WaitForTurn();
+  // Call it before each read or write of `size` bytes. Fails once coding is disabled.
+  Task<Status> PauseWhileBusy(uint64_t size);
+  Task<Result<BytesList>> ReadSource(const Segment& source, uint64_t offset, uint64_t length);
   // Encodes and stores the record at `offset` of every fragment.
   Task<Status> EncodeRecords(const pb::EncodeSegmentRequest& request, const ReplicaGroup& group,
                              const Segment& source, uint64_t offset);
@@ -42,7 +47,7 @@ class StripeEncoder {
   LocalStore& store_;
   ContentComparer& comparer_;
   const RepairThrottle& throttle_;
-  Semaphore pause_mutex_{1};
+  Semaphore busy_mutex_{1};
   Semaphore buffer_;
 };
 

@@ -35,10 +35,12 @@ Task<> ContentComparer::VerifyAndCompare(const Segment& segment) {
 }
 
 Task<Status> ContentComparer::ConfirmContent(const Segment& segment, GroupMembers members) {
-  const auto local = co_await store_.reader().VerifySegment(segment, segment.length());
+  constexpr VerificationScope kScope = VerificationScope::kHeaders;
+  store_.PostponeCompaction(segment);
+  const auto local = co_await store_.reader().VerifySegment(segment, segment.length(), kScope);
   for (const NodeId node_id : members) {
     if (node_id == node_epoch_.node_id()) continue;
-    const Outcome outcome = co_await CompareWithNode(segment, local, node_id);
+    const Outcome outcome = co_await CompareWithNode(segment, local, node_id, kScope);
     if (outcome == Outcome::kEqual || outcome == Outcome::kEqualPrefix) continue;
     co_return MakeError(
         outcome == Outcome::kDifferent ? ErrorCode::kCorrupt : ErrorCode::kUnavailable,
@@ -49,7 +51,8 @@ Task<Status> ContentComparer::ConfirmContent(const Segment& segment, GroupMember
 }
 
 Task<ContentComparer::Outcome> ContentComparer::CompareWithNode(
-    const Segment& segment, pb::VerifySegmentsResponse::Replica local, NodeId node_id) {
+    const Segment& segment, pb::VerifySegmentsResponse::Replica local, NodeId node_id,
+    VerificationScope scope) {
   if (local.length() == 0) co_return Outcome::kEqual;
   const pb::NodeInfo* node = node_epoch_.map().FindNode(node_id);
   const ReplicaGroup* group = node_epoch_.map().FindGroup(segment.key().group_id);
@@ -58,6 +61,7 @@ Task<ContentComparer::Outcome> ContentComparer::CompareWithNode(
     co_return Outcome::kUnknown;
   }
   pb::VerifySegmentsRequest request;
+  request.set_is_for_coding(scope == VerificationScope::kHeaders);
   pb::SegmentReference& reference = *request.add_segments();
   reference.set_segment_id(ToInteger(segment.key().segment_id));
   reference.set_group_id(ToInteger(GetStorageIdOfNode(*group, node_id)));
@@ -75,7 +79,7 @@ Task<ContentComparer::Outcome> ContentComparer::CompareWithNode(
   if (!response || response->replicas_size() != 1) co_return Outcome::kUnknown;
   const auto& remote = response->replicas(0);
   const bool is_shorter = remote.length() < local.length();
-  if (is_shorter) local = co_await store_.reader().VerifySegment(segment, remote.length());
+  if (is_shorter) local = co_await store_.reader().VerifySegment(segment, remote.length(), scope);
   if (remote.is_corrupt() || local.is_corrupt() || local.length() == 0) co_return Outcome::kUnknown;
   if (get_checksum(remote) != get_checksum(local)) co_return Outcome::kDifferent;
   co_return is_shorter ? Outcome::kEqualPrefix : Outcome::kEqual;

@@ -19,7 +19,8 @@ class ContentComparer {
   // Verifies the local replica, and compares it with the next member that has all of it. The
   // members form a cycle, so one comparison by each finds any difference.
   Task<> VerifyAndCompare(const Segment& segment);
-  // Succeeds if the replicas on all `members` are intact, and agree on the records that they share.
+  // Succeeds if the replicas on all `members` have equal checksums for the records that they share.
+  // It reads no payload: the encoder verifies the local one against those checksums.
   Task<Status> ConfirmContent(const Segment& segment, GroupMembers members);
   // Forgets the differences that no longer exist. Runs until it is cancelled.
   Task<> RunRechecks();
@@ -30,7 +31,8 @@ class ContentComparer {
   enum class Outcome : uint8_t { kEqual, kEqualPrefix, kDifferent, kUnknown };
 
   Task<Outcome> CompareWithNode(const Segment& segment, pb::VerifySegmentsResponse::Replica local,
-                                NodeId node_id);
+                                NodeId node_id,
+                                VerificationScope scope = VerificationScope::kRecords);
   Task<bool> IsResolved(SegmentKey key, NodeId node_id);
 
   const RpcClient& rpc_;

@@ -237,7 +237,10 @@ Task<Result<pb::VerifySegmentsResponse>> StorageService::VerifySegments(
         pb::VerifySegmentsResponse::Replica& replica = *response.add_replicas();
         CO_ASSIGN_OR_RETURN(const SegmentPtr segment, co_await store_.LoadSegment(key));
         if (segment->length() < min_length) group_tracker_.RequestComparison(key.group_id);
-        replica = co_await store_.reader().VerifySegment(*segment, min_length);
+        if (request.is_for_coding()) store_.PostponeCompaction(*segment);
+        replica = co_await store_.reader().VerifySegment(
+            *segment, min_length,
+            request.is_for_coding() ? VerificationScope::kHeaders : VerificationScope::kRecords);
         co_return {};
       }));
   co_return response;

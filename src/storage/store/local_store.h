@@ -66,6 +66,7 @@ class LocalStore {
   Task<Result<CommitPtr>> RetryWhileBlocked(std::function<Result<CommitPtr>()> try_admit);
   // Also drops pending appends. The deletions become durable in the background.
   Task<Status> DeleteSegments(std::span<const SegmentKey> keys);
+  void PostponeCompaction(const Segment& segment) { reclaimer_.PostponeCompaction(segment); }
   // Whether the next Open scans the container, and counts its damaged entries as lost.
   bool IsInLogTail(ContainerId id) const {
     return index_.tail().Contains(id) && containers_.containers().contains(id);

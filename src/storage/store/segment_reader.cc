@@ -7,6 +7,9 @@
 namespace epochfs {
 namespace {
 
+// Nearby headers share a disk request with the payloads between them, so this bounds its size.
+constexpr size_t kHeaderBatchSize = 8;
+
 // The part [begin, end) of one record's payload.
 struct PayloadSlice {
   RecordLocation record;
@@ -43,9 +46,9 @@ std::invoke_result_t<Function> SegmentReader::RetryAfterRelocation(const Segment
 }
 
 Task<Result<BytesList>> SegmentReader::ReadPayload(const Segment& segment, uint64_t offset,
-                                                   uint64_t length) {
-  return RetryAfterRelocation(segment, [this, &segment, offset, length] {
-    return TryReadPayload(segment, offset, length);
+                                                   uint64_t length, CachePolicy cache_policy) {
+  return RetryAfterRelocation(segment, [this, &segment, offset, length, cache_policy] {
+    return TryReadPayload(segment, offset, length, cache_policy);
   });
 }
 
@@ -77,7 +80,8 @@ Task<std::vector<uint64_t>> SegmentReader::FindDamagedRecords(
 }
 
 Task<pb::VerifySegmentsResponse::Replica> SegmentReader::VerifySegment(const Segment& segment,
-                                                                       uint64_t min_length) {
+                                                                       uint64_t min_length,
+                                                                       VerificationScope scope) {
   const uint32_t deletion_count = segment.deletion_count();
   pb::VerifySegmentsResponse::Replica replica;
   replica.set_length(segment.length());
@@ -87,13 +91,51 @@ Task<pb::VerifySegmentsResponse::Replica> SegmentReader::VerifySegment(const Seg
         ComputeCrc32c(std::to_string(record.checksum()), replica.content_checksum()));
     replica.set_header_checksum(ComputeCrc32c(record.metadata, replica.header_checksum()));
   };
-  replica.set_is_corrupt(!(co_await FindDamagedRecords(segment, add_checksum)).empty());
+  if (scope == VerificationScope::kHeaders) {
+    replica.set_is_corrupt(!co_await VisitHeaders(segment, add_checksum));
+  } else {
+    replica.set_is_corrupt(!(co_await FindDamagedRecords(segment, add_checksum)).empty());
+  }
   if (segment.deletion_count() != deletion_count) replica.Clear();
   co_return replica;
 }
 
+Task<Status> SegmentReader::VisitHeaders(const Segment& segment,
+                                         std::function<void(const Record&)> visit) {
+  for (size_t index = 0; index < segment.records().size();) {
+    const auto records =
+        co_await RetryAfterRelocation(segment, [&] { return TryReadHeaders(segment, index); });
+    CO_RETURN_IF_ERROR(records);
+    index += records->size();
+    std::ranges::for_each(*records, visit);
+  }
+  co_return {};
+}
+
+Task<Result<std::vector<Record>>> SegmentReader::TryReadHeaders(const Segment& segment,
+                                                                size_t first_index) {
+  std::vector<RecordLocation> locations;
+  std::vector<ContainerRange> ranges;
+  const size_t end_index = std::min(first_index + kHeaderBatchSize, segment.records().size());
+  for (size_t index = first_index; index < end_index; ++index) {
+    const RecordLocation& location = locations.emplace_back(segment.records()[index]);
+    ranges.push_back({location.container_id, location.container_offset, location.header_size});
+  }
+  CO_ASSIGN_OR_RETURN(const auto headers,
+                      co_await reader_.ReadRanges(ranges, CachePolicy::kBypassCache));
+  std::vector<Record> records;
+  for (size_t index = 0; index < headers.size(); ++index) {
+    CO_ASSIGN_OR_RETURN(EntryHeader header,
+                        DecodeRecordHeader(segment.key(), locations[index], headers[index].view()));
+    records.push_back({.segment_offset = locations[index].segment_offset,
+                       .metadata = std::string(header.metadata),
+                       .checksums = std::move(header.checksums)});
+  }
+  co_return records;
+}
+
 Task<Result<BytesList>> SegmentReader::TryReadPayload(const Segment& segment, uint64_t offset,
-                                                      uint64_t length) {
+                                                      uint64_t length, CachePolicy cache_policy) {
   if (offset > segment.length() || length > segment.length() - offset) {
     co_return MakeError(ErrorCode::kNotFound,
                         "offset={} length={} is beyond the {} bytes of segment_id={}", offset,
@@ -109,7 +151,7 @@ Task<Result<BytesList>> SegmentReader::TryReadPayload(const Segment& segment, ui
     ranges.push_back(slices.back().GetHeaderRange());
     ranges.push_back(slices.back().GetBlocksRange());
   }
-  CO_ASSIGN_OR_RETURN(const auto data, co_await reader_.ReadRanges(ranges, CachePolicy::kUseCache));
+  CO_ASSIGN_OR_RETURN(const auto data, co_await reader_.ReadRanges(ranges, cache_policy));
   BytesList payload;
   for (auto next = data.begin(); const PayloadSlice& slice : slices) {
     CO_ASSIGN_OR_RETURN(const EntryHeader header,

@@ -13,6 +13,8 @@ constexpr Duration kDeletionFlushInterval = 2s;
 constexpr Duration kIdleInterval = 5s;
 constexpr Duration kFreeFileLifetime = 30s;
 constexpr Duration kOldContainerAge = 30s;
+// Covers the encoding of a segment, its shard's next checkpoint and the deletion of its replicas.
+constexpr Duration kPostponementDuration = 1min;
 constexpr Duration kCompactionRetryDelay = 10s;
 
 // A compaction itself leaves up to this much padding, so less is not worth it.
@@ -57,10 +59,17 @@ Task<Status> SpaceReclaimer::ReleaseDeadContainers() {
     containers_.Release(id);
     reader_.EvictContainer(id);
     retry_times_.erase(id);
+    postponement_end_times_.erase(id);
   }
   space_released_.NotifyAll();
   RequestCompaction();
   co_return {};
+}
+
+void SpaceReclaimer::PostponeCompaction(const Segment& segment) {
+  const TimePoint end_time = runtime_.GetDeadline(kPostponementDuration);
+  for (const RecordLocation& record : segment.records())
+    postponement_end_times_[record.container_id] = end_time;
 }
 
 Task<Status> SpaceReclaimer::RunCompactionOnce() {
@@ -98,11 +107,14 @@ SpaceReclaimer::Pressure SpaceReclaimer::GetPressure() const {
 }
 
 double SpaceReclaimer::GetMinGarbageRatio(const Container& container, Pressure pressure,
-                                          TimePoint now) {
+                                          TimePoint now) const {
   if (pressure == Pressure::kUrgent) return 1.0 / 20;
   // The periodic checkpoints release it soon, without writing the rows of young segments.
   if (container.is_sealed && container.header.log == LogKind::kDeletion) return 1;
-  if (now - container.last_write_time >= kOldContainerAge) return 1.0 / 2;
+  const auto postponement = postponement_end_times_.find(container.header.id);
+  const bool is_postponed =
+      postponement != postponement_end_times_.end() && now < postponement->second;
+  if (now - container.last_write_time >= kOldContainerAge && !is_postponed) return 1.0 / 2;
   return container.is_sealed && pressure == Pressure::kModerate ? 7.0 / 8 : 1;
 }
 

@@ -33,6 +33,9 @@ class SpaceReclaimer {
   void NotifyChange() { store_changed_.NotifyAll(); }
   // Looks for a victim now instead of after the next release.
   void RequestCompaction() { compaction_requested_.NotifyAll(); }
+  // Treats the containers of `segment`, which is about to be coded, as young. Coding follows the
+  // order of the writes, so it soon releases their other large segments too.
+  void PostponeCompaction(const Segment& segment);
   // Returns whether waiting can reduce the occupied space.
   bool CanReclaim() const { return is_compacting_ || ChooseVictim() != nullptr; }
   Condition& space_released() { return space_released_; }
@@ -46,7 +49,7 @@ class SpaceReclaimer {
 
   Pressure GetPressure() const;
   // A container is compacted only if its share of garbage exceeds the result.
-  static double GetMinGarbageRatio(const Container& container, Pressure pressure, TimePoint now);
+  double GetMinGarbageRatio(const Container& container, Pressure pressure, TimePoint now) const;
   Task<Status> ReleaseDeadContainers();
   // Returns the container with the largest share of garbage that is worth compacting now, if any.
   const Container* ChooseVictim() const;
@@ -63,6 +66,7 @@ class SpaceReclaimer {
   TimePoint next_flush_time_ = TimePoint::min();
   bool is_compacting_ = false;
   absl::btree_map<ContainerId, TimePoint> retry_times_;  // For compactions that failed.
+  absl::btree_map<ContainerId, TimePoint> postponement_end_times_;
   Semaphore release_mutex_{1};
   Condition store_changed_;
   Condition compaction_requested_;

@@ -105,6 +105,25 @@ class CloneTest : public testing::Test, public CloneFixture {
     return shares;
   }
 
+  void EnableCoding(uint64_t delay_seconds) {
+    pb::SetPoolCodingRequest request;
+    request.set_is_enabled(true);
+    request.set_delay_seconds(delay_seconds);
+    request.set_min_size_bytes(4 * kKiB);
+    RunTask(cluster().client().Call(kSetPoolCoding, request));
+  }
+
+  // The shard of /a cannot fetch its tokens from the shard of /b until the network heals.
+  void StartBlockedRecovery() {
+    simulator().AddTracePointObserver(
+        [this, source_shard = GetShardOf("/a"), target_shard = GetShardOf("/b")](
+            SimulatedProcess& server, std::string_view name) {
+          if (name == "clone.recovering" && &server == &cluster().GetActiveServer(source_shard))
+            simulator().network().Partition(server, cluster().GetActiveServer(target_shard));
+        });
+    AcceptLoss();
+  }
+
   // Makes every shard take over after an accepted loss. They lose nothing by it.
   void AcceptLoss() {
     std::vector<SimulatedDisk::Snapshot> disks;
@@ -276,14 +295,8 @@ TEST_F(CloneTest, LostTokenIsRestoredBeforeAnyDeletion) {
       CallAs(Role::kServer, GetShardOf("/a"), kReleaseSegments, GetShareRequest("/a/source")));
   EXPECT_THAT(RunFsck().problems, Contains(HasSubstr("does not keep")));
   Write("/a/unshared", content_);
-  const ShardId source_shard = GetShardOf("/a");
-  const ShardId target_shard = GetShardOf("/b");
   const InodeId directory = GetInodeId("/a");
-  simulator().AddTracePointObserver([&](SimulatedProcess& server, std::string_view name) {
-    if (name == "clone.recovering" && &server == &cluster().GetActiveServer(source_shard))
-      simulator().network().Partition(server, cluster().GetActiveServer(target_shard));
-  });
-  ASSERT_NO_FATAL_FAILURE(AcceptLoss());
+  ASSERT_NO_FATAL_FAILURE(StartBlockedRecovery());
   for (const char* name : {"source", "unshared"})
     ASSERT_OK(simulator().Run(client().Unlink(GetSuperuser(), directory, name)));
   simulator().RunFor(3s);  // Covers a deletion. The partition later makes a shard move.
@@ -297,13 +310,26 @@ TEST_F(CloneTest, LostTokenIsRestoredBeforeAnyDeletion) {
   EXPECT_EQ(GetUsedBytes(), 0);
 }
 
+// A row that the recovery has recreated covers only the ranges of the clones that it knows so far.
+TEST_F(CloneTest, NoSegmentIsCodedUntilTheTokensAreRestored) {
+  Clone("/a/source", "/b/copy");
+  EnableCoding(/*delay_seconds=*/86400);
+  simulator().RunFor(30s);
+  ASSERT_NO_FATAL_FAILURE(StartBlockedRecovery());
+  EnableCoding(/*delay_seconds=*/0);
+  simulator().RunFor(3s);  // The partition later makes a shard move.
+  EXPECT_EQ(simulator().GetTracePointCount("coding.attempt_started"), 0);
+
+  simulator().network().Heal();
+  ASSERT_TRUE(simulator().RunUntil(
+      [&] { return simulator().GetTracePointCount("coding.replicas_released") > 0; }));
+  simulator().RunFor(kDeletionDelay);
+  EXPECT_EQ(ReadFromStorage("/b/copy"), content_);
+}
+
 TEST_F(CloneTest, CodedSegmentsAreShared) {
   EXPECT_EQ(Clone("/a/source", "/b/before"), content_.size());
-  pb::SetPoolCodingRequest request;
-  request.set_is_enabled(true);
-  request.set_delay_seconds(0);
-  request.set_min_size_bytes(4 * kKiB);
-  RunTask(cluster().client().Call(kSetPoolCoding, request));
+  EnableCoding(/*delay_seconds=*/0);
   ASSERT_TRUE(simulator().RunUntil(
       [&] { return simulator().GetTracePointCount("coding.replicas_released") > 0; }));
   simulator().RunFor(kDeletionDelay);

@@ -1,0 +1,68 @@
+// The work that coding adds to nodes that serve clients. See journal/coding-beside-writers.md.
+#include "base/metrics.h"
+#include "unit/coding/coding_fixture.h"
+
+namespace epochfs {
+namespace {
+
+double GetMetric(const std::string& name) { return GetMetricTotals()["epochfs_storage_" + name]; }
+
+// Keeps every node busy with files that are too small to be coded.
+Task<> WriteSmallFiles(CodingFixture& fixture) {
+  Client& client = fixture.DrawClient();
+  for (uint64_t index = 0;; ++index) {
+    EXPECT_OK(co_await WriteFile(client, fmt::format("/small-{}", index), "content"));
+    co_await fixture.simulator().driver().Sleep(50ms);
+  }
+}
+
+TEST(CodingLoadTest, OnlyOneReplicaIsRead) {
+  CodingFixture fixture;
+  fixture.AddFile(8 * kMiB);
+  const double initial_bytes = GetMetric("disk_read_bytes_total");
+  ASSERT_OK(fixture.SetCoding(true));
+  ASSERT_NO_FATAL_FAILURE(fixture.RunUntilTracePoint("coding.attempt_committed"));
+  EXPECT_LT(GetMetric("disk_read_bytes_total") - initial_bytes, 9 * kMiB);
+}
+
+// 556 files/s of 1 MB on 600 nodes are 0.9 MiB/s for each.
+TEST(CodingLoadTest, BusyNodesEncodeSlowlyButKeepUpWithTheDesignRate) {
+  constexpr size_t kNodeCount = 24;
+  constexpr size_t kFileCount = 8 * kNodeCount;
+  CodingFixture fixture(kNodeCount);
+  ASSERT_OK(fixture.SetCoding(true, /*delay_seconds=*/86400));
+  const std::string content = fixture.DrawContent(kMiB);
+  for (size_t index = 0; index < kFileCount; ++index) {
+    const std::string path = fmt::format("/large-{}", index);
+    ASSERT_OK(fixture.simulator().Run(WriteFile(fixture.DrawClient(), path, content)));
+  }
+  TaskScope writer;
+  writer.Spawn(WriteSmallFiles(fixture));
+  fixture.simulator().RunFor(10s);
+  ASSERT_OK(fixture.SetCoding(true));
+  ASSERT_NO_FATAL_FAILURE(fixture.RunUntilTracePoint("coding.attempt_started"));
+  fixture.simulator().RunFor(3s);
+  const double mib_per_node_second =
+      static_cast<double>(fixture.simulator().GetTracePointCount("coding.attempt_committed")) /
+      kNodeCount / 3;
+  EXPECT_GT(mib_per_node_second, 1.1);
+  EXPECT_LT(mib_per_node_second, 2.2);
+}
+
+TEST(CodingLoadTest, ContainersAreNotCompactedWhileTheirSegmentsAreCodedOneByOne) {
+  CodingFixture fixture(6, {.quota_bytes = 2 * kGiB});
+  ASSERT_OK(fixture.SetCoding(true, /*delay_seconds=*/150));
+  for (int index = 0; index < 24; ++index) {
+    fixture.AddFile(kMiB);
+    fixture.simulator().RunFor(3s);
+  }
+  const double initial_bytes = GetMetric("compacted_bytes_total");
+  ASSERT_TRUE(fixture.RunUntil(
+      [&] { return fixture.simulator().GetTracePointCount("coding.replicas_released") == 24; },
+      5min));
+  fixture.ExpectNoGarbage();
+  EXPECT_LT(GetMetric("compacted_bytes_total") - initial_bytes, kMiB);
+}
+
+}  // namespace
+}  // namespace epochfs
