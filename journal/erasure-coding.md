@@ -3,8 +3,8 @@
 **Problem.** Three replicas make 3 PB cost 9 PB of disk, although most of it is never written again.
 
 **Design.** Writes stay on three replicas. A shard later replaces a whole segment with a stripe that has an id of its own, so no extent
-changes, and snapshots and clones need no code for it. `docs/erasure-coding.md` has the protocol and the current figures. Coding is off by
-default (`kIsCodingEnabledByDefault`) until a fault test by someone who did not write it has failed to lose or change data.
+changes, and snapshots and clones need no code for it. `docs/erasure-coding.md` has the protocol and the current figures. Coding was off by
+default until the [independent test](#an-independent-test) had failed to lose or change data.
 
 ## Choices
 
@@ -16,6 +16,7 @@ default (`kIsCodingEnabledByDefault`) until a fault test by someone who did not 
 | How many replicas confirm the content | One other; both | Both. Two equal replicas may be copies of a wrong one, and coding destroys the evidence. It costs a fourth read |
 | When replicas are released | After the checkpoint; also only with k+2 available members | The second. Otherwise a member that fails between the steps leaves less redundancy than the replicas had |
 | Fragments after a forced restore | Trust no member until all nodes have reported; never delete on the map's word | The second. The restored map does not know nodes that were added later, so it cannot wait for them. A holder compares with its successor, and reports referenced fragments that it lacks. Reads can give `EIO` until then |
+| When the default applies | In every cluster at level 2; from 10 GiB of file data | The second. The first was tried: an empty cluster of six nodes had 64 coded groups, which reported `groups_degraded` after two losses although they stored nothing, and a cluster that is built node by node retires them for each wider code |
 | Parity in `fsck` | All of it; a sample | One 16 KiB range per stripe. All of it would pass through one host. The nodes verify every checksum, which the encoder computed before it checked the parity |
 
 ## Speed
@@ -29,9 +30,8 @@ Unless stated otherwise, these ran with 18 nodes on one loaded machine and one d
 | Fragments and confirmations one at a time | | No gain that the noise resolves: 8 to 51, 7 to 150 and 13 to 63 ms |
 | A node counts as busy for 5 s instead of 100 ms | | On an idle machine, 1.6 to 2.6 times the p99 without coding; on tmpfs 1.2 to 1.7 |
 
-**The target of 10% on the p99 is missed.** The first throttle charged each source byte once, but the disks read it four times and write it
-1.25 times. Bursts of 15 fragments were a wrong guess at the rest. On tmpfs the effect is smaller but present, so it is not only the shared disk.
-Not tried: verifying in pieces below 4 MiB and on a worker, and encoding from the bytes that the verification has read.
+The first throttle charged each source byte once, but the disks read it four times and wrote it 1.25 times. Bursts of 15 fragments were a
+wrong guess at the rest. [Coding beside writers](coding-beside-writers.md) continues from there.
 
 ## Tests that proved nothing at first
 

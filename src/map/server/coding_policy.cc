@@ -7,11 +7,10 @@
 namespace epochfs {
 namespace {
 
-// Coding stores cold data in 1.25 to 1.67 times its size instead of 3. It is off until an
-// independent fault test has failed to lose or change coded data; then set this to true. Until
-// then, `epochfs pool set-coding data` enables it for one cluster. See journal/erasure-coding.md.
-constexpr bool kIsCodingEnabledByDefault = false;
-
+// The default policy applies from this size of the data pool on. Until then, coded groups would
+// save little, and a cluster whose nodes are still being added would retire them for each wider
+// code.
+constexpr uint64_t kMinDefaultPoolBytes = 10 * kGiB;
 constexpr uint64_t kDefaultDelaySeconds = 24h / 1s;
 constexpr uint64_t kMaxDelaySeconds = 100 * 365 * kDefaultDelaySeconds;  // Fits in a Duration.
 constexpr uint64_t kDefaultMinSizeBytes = kMiB;
@@ -68,7 +67,9 @@ Status SetCodingPolicy(MapEditor& editor, const pb::SetPoolCodingRequest& reques
 void UpdateCodingPolicy(MapEditor& editor, const UsageTracker& usage) {
   const ClusterMap& map = editor.map();
   if (!map.pool(PoolId::kData).has_coding()) {
-    if (!kIsCodingEnabledByDefault || map.feature_level() < FeatureLevel::kLevel2) return;
+    if (map.feature_level() < FeatureLevel::kLevel2 ||
+        usage.GetPoolBytes(PoolId::kData) < kMinDefaultPoolBytes)
+      return;
     EditPolicy(editor).set_is_enabled(true);
   }
   const pb::CodingPolicy& policy = map.pool(PoolId::kData).coding();

@@ -59,14 +59,6 @@ void ExpectRedundancy(CodingFixture& fixture, const std::string& path) {
   EXPECT_THAT(fixture.RunFsck().problems, testing::IsEmpty());
 }
 
-TEST(SegmentCoderTest, NothingIsCodedByDefault) {
-  CodingFixture fixture;
-  fixture.AddFile(2 * kMiB);
-  fixture.simulator().RunFor(1min);
-  EXPECT_TRUE(fixture.map().coded_groups().empty());
-  EXPECT_FALSE(fixture.map().pool(PoolId::kData).has_coding());
-}
-
 TEST(SegmentCoderTest, CodingNeedsFeatureLevel2AndValidSettings) {
   EXPECT_ERROR(CodingFixture().SetCoding(true, UINT64_MAX), ErrorCode::kInvalidArgument);
   EXPECT_ERROR(CodingFixture().SetCoding(true, 0, 0), ErrorCode::kInvalidArgument);

@@ -240,6 +240,29 @@ TEST_F(PlacementTest, GroupThatWouldReverseTheGapDoesNotMove) {
   EXPECT_EQ(simulator.GetTracePointCount("map.group_rebalanced"), 0);
 }
 
+TEST_F(PlacementTest, CodingIsEnabledOnceThePoolHasTenGibibytes) {
+  SetDataBytes(4 * kGiB, /*group_bytes=*/0);
+  simulator.RunFor(1min);
+  EXPECT_FALSE(map().pool(PoolId::kData).has_coding());
+  EXPECT_TRUE(map().coded_groups().empty());
+  SetDataBytes(6 * kGiB, /*group_bytes=*/0);
+  simulator.RunFor(1min);
+  const pb::CodingPolicy policy = map().pool(PoolId::kData).coding();
+  EXPECT_TRUE(policy.is_enabled());
+  EXPECT_EQ(policy.delay_seconds(), 86400);
+  EXPECT_EQ(policy.min_size_bytes(), kMiB);
+  EXPECT_NE(policy.scan_epoch(), 0);
+  EXPECT_FALSE(map().coded_groups().empty());
+}
+
+TEST_F(PlacementTest, CodingThatIsDisabledInASmallPoolStaysDisabled) {
+  ASSERT_OK(simulator.Run(service.client().Call(kSetPoolCoding, {})));
+  SetDataBytes(6 * kGiB, /*group_bytes=*/0);
+  simulator.RunFor(1min);
+  EXPECT_FALSE(map().pool(PoolId::kData).coding().is_enabled());
+  EXPECT_TRUE(map().coded_groups().empty());
+}
+
 TEST(PlacementScaleTest, SixHundredNodesStartAtOnce) {
   FakeCluster cluster({.shard_count = 32});
   cluster.AddStorageNodes(600, /*nodes_per_domain=*/6);
