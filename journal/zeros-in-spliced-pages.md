@@ -45,4 +45,4 @@ And a confirmed truncation lowers the bound above which replies count as changes
 **Cost.** `EINTR` is far more frequent than the zeros were, because the woken zeroing thread competes with the copying threads for the lock. A reply that may change
 the size is written by the event loop. A caller outside the mount's PID namespace cannot be followed.
 
-**Tests.** `test_spliced_append_is_not_zeroed_in_its_pipe` failed in 3 of 3 runs before. `kernel_sizes_test.cc` has each order of events.
+**Tests.** `test_spliced_append_is_not_zeroed_in_its_pipe` failed in 4 of 6 runs before. `kernel_sizes_test.cc` has each order of events.

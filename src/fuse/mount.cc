@@ -77,7 +77,9 @@ Task<Status> ServeMount(SystemRuntime& runtime, Client& client, MountOptions opt
   absl::SetMutexDeadlockDetectionMode(absl::OnDeadlockCycle::kIgnore);
   fuse_lowlevel_ops operations{};
   fuse::BindNameOperations(operations);
-  fuse::BindAttributeOperations(operations);
+  fuse::BindGetattrOperation(operations);
+  fuse::BindSetattrOperation(operations);
+  fuse::BindXattrOperations(operations);
   fuse::BindDirectoryOperations(operations);
   fuse::BindFileOperations(operations);
   fuse::BindWriteOperations(operations);

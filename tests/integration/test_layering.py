@@ -49,6 +49,13 @@ def test_metadata_directories_include_only_earlier_ones() -> None:
     assert violations == []
 
 
+def test_only_the_handlers_of_the_mount_see_all_of_its_state() -> None:
+    """The other directories take their collaborators, so that a unit test can fake those."""
+    paths = (SOURCE_DIRECTORY / "fuse").glob("*/*")
+    directories = {path.parent.name for path in paths if '"fuse/ops/' in path.read_text()}
+    assert directories == {"ops"}
+
+
 def test_no_two_headers_define_the_same_type() -> None:
     """The linker would silently merge the members of both definitions."""
     paths_by_type = defaultdict(set)

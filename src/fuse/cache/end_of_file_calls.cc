@@ -24,14 +24,13 @@ bool IsAioAppend(const SystemCall& call, uint64_t offset, CallerInspector& inspe
   });
 }
 
-Task<std::unexpected<Error>> RefuseAmbiguousOffset(Request& request, KernelNode node,
-                                                   uint64_t offset) {
+Task<std::unexpected<Error>> RefuseAmbiguousOffset(EndOfFileCall context, uint64_t offset) {
+  const auto& [request, client, kernel_sizes, file, node] = context;
   request.LogRefusal(
       node.inode(),
       fmt::format("offset={} is a former end of the file, so it may be an append, and it "
                   "uses AIO or io_uring",
                   offset));
-  KernelSizes& kernel_sizes = request.mount().kernel_sizes;
   const Result<uint64_t> min_size = co_await kernel_sizes.RaiseBeyondOffset(node, offset);
   if (!min_size) co_return std::unexpected(min_size.error());
   if (!request.is_answered()) kernel_sizes.RecordMinSize(node, *min_size);
@@ -41,15 +40,16 @@ Task<std::unexpected<Error>> RefuseAmbiguousOffset(Request& request, KernelNode 
 
 // Keeps the end of an overwrite from becoming a possible size, which would make the offset of the
 // next sequential write ambiguous.
-Task<> RaiseBeyondWriteEnd(Request& request, KernelNode node, uint64_t end_offset) {
-  KernelSizes& kernel_sizes = request.mount().kernel_sizes;
+Task<> RaiseBeyondWriteEnd(EndOfFileCall context, uint64_t end_offset) {
+  const auto& [request, client, kernel_sizes, file, node] = context;
   if (request.is_answered() || !kernel_sizes.MayCacheWriteEnd(node, end_offset)) co_return;
   const uint64_t min_size = co_await kernel_sizes.RaiseToFileSize(node);
   if (!request.is_answered() && min_size > 0) kernel_sizes.RecordMinSize(node, min_size);
 }
 
-Task<Result<bool>> MayBeRollback(Request& request, KernelNode node, uint64_t size) {
-  if (!request.mount().kernel_sizes.MayBeCachedSize(node, size)) co_return false;
+Task<Result<bool>> MayBeRollback(EndOfFileCall context, uint64_t size) {
+  const auto& [request, client, kernel_sizes, file, node] = context;
+  if (!kernel_sizes.MayBeCachedSize(node, size)) co_return false;
   CO_ASSIGN_OR_RETURN(const SystemCall call, co_await ReadSystemCall(request, node.inode()));
   if (call.type != SystemCall::Type::kUnknown)
     co_return call.type != SystemCall::Type::kSynchronous;
@@ -59,14 +59,14 @@ Task<Result<bool>> MayBeRollback(Request& request, KernelNode node, uint64_t siz
 
 }  // namespace
 
-Task<Result<uint64_t>> WriteOrAppend(Request& request, FileHandle file, KernelNode node,
-                                     uint64_t offset, WriteData data, bool has_append_flag) {
-  const KernelSizes& kernel_sizes = request.mount().kernel_sizes;
+Task<Result<uint64_t>> WriteOrAppend(EndOfFileCall context, uint64_t offset, WriteData data,
+                                     bool has_append_flag) {
+  const auto& [request, client, kernel_sizes, file, node] = context;
   const bool is_below_cached_size = kernel_sizes.IsBelowCachedSize(node, offset);
   const bool may_be_cached_size = kernel_sizes.MayBeCachedSize(node, offset);
   const auto write = [&](bool is_append, WriteCondition condition = WriteCondition::kNone) {
-    return request.client().Write(file, is_append ? std::nullopt : std::optional(offset), data,
-                                  condition, &request.caller());
+    return client.Write(file, is_append ? std::nullopt : std::optional(offset), data, condition,
+                        &request.caller());
   };
   if (!has_append_flag && is_below_cached_size) co_return co_await write(/*is_append=*/false);
   Result<uint64_t> result =
@@ -90,25 +90,24 @@ Task<Result<uint64_t>> WriteOrAppend(Request& request, FileHandle file, KernelNo
     }
   }
   if (!may_be_cached_size) {
-    co_await RaiseBeyondWriteEnd(request, node, offset + data.size());
+    co_await RaiseBeyondWriteEnd(context, offset + data.size());
     co_return co_await write(/*is_append=*/false);
   }
   result = co_await write(/*is_append=*/false, WriteCondition::kAtEnd);
   if (!HasErrorCode(result, ErrorCode::kVersionMismatch)) co_return result;
-  co_return co_await RefuseAmbiguousOffset(request, node, offset);
+  co_return co_await RefuseAmbiguousOffset(context, offset);
 }
 
-Task<Result<pb::Attributes>> TruncateOpenFile(Request& request, FileHandle file, KernelNode node,
+Task<Result<pb::Attributes>> TruncateOpenFile(EndOfFileCall context,
                                               const pb::AttributeChanges& changes) {
-  Client& client = request.client();
-  CO_ASSIGN_OR_RETURN(const bool may_be_rollback,
-                      co_await MayBeRollback(request, node, changes.size()));
+  const auto& [request, client, kernel_sizes, file, node] = context;
+  CO_ASSIGN_OR_RETURN(const bool may_be_rollback, co_await MayBeRollback(context, changes.size()));
   if (!may_be_rollback) {
     co_return co_await client.SetAttributes(request.caller(), node.inode(), changes, file);
   }
   CO_ASSIGN_OR_RETURN(const pb::Attributes attributes, co_await client.GetAttributes(node.inode()));
   if (attributes.size() == changes.size()) co_return attributes;
-  co_return co_await RefuseAmbiguousOffset(request, node, changes.size());
+  co_return co_await RefuseAmbiguousOffset(context, changes.size());
 }
 
 }  // namespace epochfs::fuse

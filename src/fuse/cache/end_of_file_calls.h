@@ -7,16 +7,25 @@
 // repeated call has only one meaning.
 #pragma once
 
-#include "fuse/ops/request.h"
+#include "fuse/cache/kernel_sizes.h"
 
 namespace epochfs::fuse {
 
-// `has_append_flag` is the descriptor's O_APPEND, which the flags of pwritev2 override.
-Task<Result<uint64_t>> WriteOrAppend(Request& request, FileHandle file, KernelNode node,
-                                     uint64_t offset, WriteData data, bool has_append_flag);
+// A request that holds the inode lock of an open node.
+struct EndOfFileCall {
+  CallingThread& request;
+  Client& client;
+  KernelSizes& kernel_sizes;
+  FileHandle file;
+  KernelNode node;
+};
 
-// Applies `changes`, which set the size through `file`.
-Task<Result<pb::Attributes>> TruncateOpenFile(Request& request, FileHandle file, KernelNode node,
+// `has_append_flag` is the descriptor's O_APPEND, which the flags of pwritev2 override.
+Task<Result<uint64_t>> WriteOrAppend(EndOfFileCall context, uint64_t offset, WriteData data,
+                                     bool has_append_flag);
+
+// Applies `changes`, which set the size through `context.file`.
+Task<Result<pb::Attributes>> TruncateOpenFile(EndOfFileCall context,
                                               const pb::AttributeChanges& changes);
 
 }  // namespace epochfs::fuse

@@ -182,7 +182,7 @@ Outcome ReplyTable::AnswerXattr(const Query& query, Caller& caller, TableReply& 
 }
 
 // Without a symbolic link or a special name, a stat returns the attributes of a directory only
-// directly after the lookup of its last name. See also IsStatOfDescendant in path_calls.h.
+// directly after the lookup of its last name. See also IsStatOfDescendant in directory_calls.h.
 bool ReplyTable::IsStatOfDescendant(const Query& query, const Caller& caller,
                                     const InodeRow& row) const {
   if (caller.may_have_followed_symlink) return false;

@@ -1,7 +1,5 @@
 #include "fuse/caller/io_uring_queues.h"
 
-#include <absl/strings/str_split.h>
-
 #include <algorithm>
 #include <map>
 
@@ -16,10 +14,6 @@ struct Ring {
   uint64_t entries_address = 0;
   size_t entry_count = 0;
 };
-
-uint64_t ParseHexadecimal(const std::string& text) {
-  return std::strtoull(text.c_str(), nullptr, 16);
-}
 
 // Leaves the unreadable elements zero.
 template <typename Element>
@@ -68,20 +62,16 @@ void MarkUnconsumed(const FileDescriptor& memory, uint64_t header_address,
 }  // namespace
 
 std::vector<IoUringQueues::Submission> ReadSubmissions(const FileDescriptor& memory,
-                                                       const std::string& mappings) {
-  std::map<std::string, Ring> rings;  // By inode number.
-  const std::vector<std::string> lines = absl::StrSplit(mappings, '\n');
-  for (const std::string& line : lines) {
-    if (!line.ends_with(" anon_inode:[io_uring]")) continue;
-    // START-END PERMISSIONS OFFSET DEVICE INODE PATH
-    const std::vector<std::string> fields = absl::StrSplit(line, ' ');
-    const uint64_t address = ParseHexadecimal(fields[0]);
-    const uint64_t size = ParseHexadecimal(fields[0].substr(fields[0].find('-') + 1)) - address;
-    Ring& ring = rings[fields[4]];
-    if (ParseHexadecimal(fields[2]) == IORING_OFF_SQ_RING) ring.header_address = address;
-    if (ParseHexadecimal(fields[2]) != IORING_OFF_SQES) continue;
-    ring.entries_address = address;
-    ring.entry_count = std::min(size / sizeof(io_uring_sqe), kMaxEntryCount);
+                                                       const std::vector<SharedMapping>& mappings) {
+  std::map<uint64_t, Ring> rings;  // By inode number.
+  for (const SharedMapping& mapping : mappings) {
+    if (!mapping.is_io_uring) continue;
+    Ring& ring = rings[mapping.inode_number];
+    if (mapping.offset == IORING_OFF_SQ_RING) ring.header_address = mapping.start_address;
+    if (mapping.offset != IORING_OFF_SQES) continue;
+    ring.entries_address = mapping.start_address;
+    ring.entry_count = std::min(
+        (mapping.end_address - mapping.start_address) / sizeof(io_uring_sqe), kMaxEntryCount);
   }
   std::vector<IoUringQueues::Submission> submissions;
   for (const auto& [inode_number, ring] : rings) {

@@ -1,14 +1,13 @@
 #pragma once
 
-#include <string>
-
 #include "base/file_descriptor.h"
 #include "fuse/caller/caller_inspector.h"
+#include "fuse/caller/process_mappings.h"
 
 namespace epochfs::fuse {
 
-// `memory` and `mappings` are /proc/TID/mem and the text of /proc/TID/maps.
+// `memory` is /proc/TID/mem.
 std::vector<IoUringQueues::Submission> ReadSubmissions(const FileDescriptor& memory,
-                                                       const std::string& mappings);
+                                                       const std::vector<SharedMapping>& mappings);
 
 }  // namespace epochfs::fuse

@@ -10,7 +10,6 @@
 #include <filesystem>
 
 #include "fuse/caller/mount_table.h"
-#include "fuse/ops/request.h"
 
 namespace epochfs::fuse {
 namespace {
@@ -81,17 +80,6 @@ Task<std::optional<std::vector<std::filesystem::path>>> ReadPaths(CallingThread&
 
 std::string GetLastName(const std::filesystem::path& path) {
   return (path.has_filename() ? path : path.parent_path()).filename();
-}
-
-// Judges only by the parent's name, because the call may just pass through `directory`.
-bool MayBeInDirectory(const MountState& mount, const std::filesystem::path& path,
-                      InodeId directory) {
-  if (!path.has_filename()) return false;
-  const std::filesystem::path parent_name = path.parent_path().filename();
-  if (parent_name.empty() || parent_name == ".") return true;
-  if (directory == mount.session.root().inode()) return parent_name == mount.mount_point.filename();
-  return 0 < std::ranges::count(mount.directory_nodes.ListLocations(directory),
-                                parent_name.native(), &DirectoryNodes::Location::second);
 }
 
 }  // namespace
@@ -187,61 +175,15 @@ std::string ReadPathInMount(CallerInspector& inspector, pid_t thread_id, const S
   return path.substr(mount_point.size() + 1);
 }
 
-Task<bool> IsStatOfDescendant(Request& request, KernelNode node, const SystemCall& call) {
-  const InodeId directory = node.inode();
-  MountState& mount = request.mount();
-  // A link that the kernel has followed back to `directory` may have been removed since.
-  if (!IsStatByPath(call) || request.thread().has_found_symlink) co_return false;
-  const std::filesystem::path names = co_await ComputeOnWorker(
-      mount.path_readers, std::bind_front(ReadPathInMount, std::ref(request.inspector()),
-                                          request.thread_id(), call, mount.mount_point.native()));
-  // The request for the result directly follows the lookup of the last name, or the use of a cached
-  // entry. Renames since then may have made `directory` an ancestor of `names`.
-  if (names.filename() == request.thread().found_directory_name ||
-      names.filename() == mount.directory_nodes.GetLocation(node).second) {
-    co_return false;
-  }
-  // `names` can start with the kernel's name of a descriptor, which a remote move may have
-  // outdated.
-  const auto is_special = [](const auto& name) {
-    return name.empty() || name == "." || name == "..";
-  };
-  if (std::any_of(names.begin(), names.end(), is_special)) co_return false;
-  InodeId parent = mount.session.root().inode();
-  bool is_descendant = false;
-  for (const std::filesystem::path& name : names) {
-    is_descendant |= parent == directory;
-    const auto entry = co_await mount.client.Lookup(request.caller(), parent, name.native(),
-                                                    Freshness::kDirectoryPermissions);
-    if (!entry) co_return is_descendant&& entry.error().code == ErrorCode::kNotFound;
-    if (S_ISLNK(entry->mode())) co_return false;
-    parent = InodeId{entry->inode()};
-  }
-  co_return is_descendant;
-}
-
-Task<> PrepareLockedCall(Request& request, InodeId directory, const SystemCall& call) {
-  MountState& mount = request.mount();
+Task<std::optional<NameChange>> ReadNameChange(CallingThread& request, SystemCall call) {
   const PathCall* path_call = FindPathCall(call);
-  if (path_call == nullptr) co_return;
-  const bool is_creation = path_call->effect == Effect::kCreate || MayCreateFile(call);
+  if (path_call == nullptr) co_return std::nullopt;
   const bool is_removal = path_call->effect == Effect::kRemove;
-  if (!is_creation && !is_removal) co_return;
-
-  const auto paths = co_await ReadPaths(request, *path_call, call, kPathReadTimeout);
-  if (!paths) co_return;
-
-  bool will_change = false;
-  for (const std::filesystem::path& path : *paths) {
-    if (!MayBeInDirectory(mount, path, directory)) continue;
-    const auto entry = co_await mount.client.Lookup(
-        request.caller(), directory, path.filename().native(), Freshness::kDirectoryPermissions);
-    if (&path == paths->data()) {
-      will_change = entry ? is_removal : is_creation && HasErrorCode(entry, ErrorCode::kNotFound);
-    }
-  }
-  if (will_change)
-    request.thread().trace.admission = co_await mount.directory_gate.WaitForAdmission(directory);
+  if (!is_removal && path_call->effect != Effect::kCreate && !MayCreateFile(call))
+    co_return std::nullopt;
+  auto paths = co_await ReadPaths(request, *path_call, call, kPathReadTimeout);
+  if (!paths) co_return std::nullopt;
+  co_return NameChange{.is_removal = is_removal, .paths = *std::move(paths)};
 }
 
 }  // namespace epochfs::fuse

@@ -6,8 +6,6 @@
 
 namespace epochfs::fuse {
 
-class Request;
-
 // Returns true only if `call` certainly returns no attributes to its caller.
 bool IsPermissionCheck(const SystemCall& call);
 // Returns true only if `call` certainly changes attributes through a descriptor.
@@ -43,13 +41,11 @@ bool IsStatByPath(const SystemCall& call);
 std::string ReadPathInMount(CallerInspector& inspector, pid_t thread_id, const SystemCall& call,
                             const std::string& mount_point);
 
-// Returns true only if `call` is a stat of a path below the directory `node`, so that it does not
-// return the attributes of `node`. It costs several times as much as a getattr, and waits for any
-// page fault on the path, so the caller must be able to cancel it.
-Task<bool> IsStatOfDescendant(Request& request, KernelNode node, const SystemCall& call);
-
-// For the getattr of a contended `directory`; see directory_gate.h. If `call` will change it, loads
-// its names and waits for its admission.
-Task<> PrepareLockedCall(Request& request, InodeId directory, const SystemCall& call);
+struct NameChange {
+  bool is_removal = false;  // Otherwise the call may create its first path.
+  std::vector<std::filesystem::path> paths;
+};
+// Returns nullopt if `call` changes no name, or after a timeout.
+Task<std::optional<NameChange>> ReadNameChange(CallingThread& request, SystemCall call);
 
 }  // namespace epochfs::fuse

@@ -209,14 +209,14 @@ class ProcInspector final : public CallerInspector {
   }
 
   std::optional<IoUringQueues> ReadIoUringQueues(pid_t thread_id) override {
-    const std::string mappings = ReadThreadFile(thread_id, "maps");
-    if (mappings.empty()) return std::nullopt;
-    IoUringQueues queues{.has_queue = mappings.contains(" anon_inode:[io_uring]\n"),
+    const auto mappings = ReadSharedMappings(thread_id);
+    if (!mappings) return std::nullopt;
+    IoUringQueues queues{.has_queue = std::ranges::any_of(*mappings, &SharedMapping::is_io_uring),
                          .is_worker = ReadThreadFile(thread_id, "comm").starts_with("iou-wrk-")};
     // process_vm_readv cannot read a queue on some kernels.
     const FileDescriptor memory(
         open(fmt::format("/proc/{}/mem", thread_id).c_str(), O_RDONLY | O_CLOEXEC));
-    if (memory.is_valid()) queues.submissions = ReadSubmissions(memory, mappings);
+    if (memory.is_valid()) queues.submissions = ReadSubmissions(memory, *mappings);
     return queues;
   }
 

@@ -1,5 +1,6 @@
 #include "fuse/caller/process_mappings.h"
 
+#include <absl/strings/match.h>
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_split.h>
 #include <fcntl.h>
@@ -35,7 +36,8 @@ Result<std::vector<SharedMapping>> ReadSharedMappings(pid_t thread_id) {
     const std::vector<absl::string_view> fields = absl::StrSplit(line, absl::ByAnyChar(" :"));
     const std::pair<absl::string_view, absl::string_view> addresses =
         absl::StrSplit(fields.front(), '-');
-    SharedMapping mapping{.is_writable = line[permissions_offset + 1] == 'w'};
+    SharedMapping mapping{.is_writable = line[permissions_offset + 1] == 'w',
+                          .is_io_uring = absl::EndsWith(line, " anon_inode:[io_uring]")};
     uint32_t major_number = 0;
     uint32_t minor_number = 0;
     if (fields.size() < 6 || !absl::SimpleHexAtoi(addresses.first, &mapping.start_address) ||

@@ -21,6 +21,7 @@ struct SharedMapping {
   dev_t device = 0;
   uint64_t inode_number = 0;
   bool is_writable = false;
+  bool is_io_uring = false;
 };
 
 // A struct file_handle of a FUSE inode.

@@ -19,7 +19,7 @@
 
 namespace epochfs::fuse {
 
-// Detects contention and admits changes. path_calls.h has the part that inspects the calls.
+// Detects contention and admits changes. directory_calls.h has the part that inspects the calls.
 class DirectoryGate {
  public:
   // With one, the lock would be idle while an admitted rename walks its second path.

@@ -1,13 +1,9 @@
-#include <sys/uio.h>
-
-#include <climits>
-
 #include "client/paths.h"
 #include "fuse/caller/io_uring_guard.h"
 #include "fuse/names/restarted_create.h"
-#include "fuse/ops/entry_replies.h"
 #include "fuse/ops/operations.h"
 #include "fuse/ops/read_table_updates.h"
+#include "fuse/ops/replies.h"
 #include "fuse/pages/read_buffer.h"
 #include "protocol/permissions.h"
 
@@ -241,7 +237,7 @@ Task<Status> ReadIntoBuffer(Request& request, KernelNode node, FileHandle file, 
     ReplyWithData(request, std::move(data), /*allows_threaded_reply=*/true);
     co_return {};
   }
-  co_return co_await FillReadBuffer(request, node.inode(), offset, data, [&] {
+  co_return co_await FillReadBuffer(request, page_cache, node.inode(), offset, data, [&] {
     ReplyWithData(request, data, /*allows_threaded_reply=*/false);
   });
 }
@@ -275,13 +271,6 @@ Task<Status> SeekFile(Request& request, KernelNode node, uint64_t offset, int wh
 }
 
 }  // namespace
-
-void ReplyWithData(Request& request, BytesList data, bool allows_threaded_reply) {
-  if (data.size() >= IOV_MAX) data = {Concatenate(data)};
-  const IoVectors parts = ToIoVectors(data);
-  if (allows_threaded_reply) request.AllowThreadedReply(std::move(data));
-  request.Reply(fuse_reply_iov, parts.data(), parts.size());
-}
 
 void BindFileOperations(fuse_lowlevel_ops& operations) {
   BindHandler<OpenFile>(operations.open, "open");

@@ -20,6 +20,12 @@ void CloseHiddenFile(fuse_req_t handle, fuse_ino_t /*node_id*/, fuse_file_info* 
   fuse_reply_err(handle, 0);
 }
 
+void ReceiveBarrier(fuse_req_t handle, void* /*cookie*/, fuse_ino_t /*node_id*/, off_t /*offset*/,
+                    fuse_bufvec* /*data*/) {
+  GetMountState(handle).hidden_connection.RecordBarrier();
+  fuse_reply_none(handle);
+}
+
 Task<Status> ReadPages(Request& request, KernelNode node, size_t size, uint64_t offset,
                        fuse_file_info* file_info) {
   PageCache& page_cache = request.mount().page_cache;
@@ -71,6 +77,7 @@ Task<Status> SyncPages(Request& request, KernelNode /*node*/, int /*is_data_only
 void BindHiddenOperations(fuse_lowlevel_ops& operations) {
   operations.open = OpenHiddenFile;
   operations.release = CloseHiddenFile;
+  operations.retrieve_reply = ReceiveBarrier;
   BindHandler<ReadPages>(operations.read, "read_pages");
   BindHandler<WritePages>(operations.write, "write_pages");
   BindHandler<SyncPages>(operations.fsync, "sync_pages");

@@ -5,8 +5,8 @@
 #include "fuse/names/deferred_rename.h"
 #include "fuse/names/rename_lookups.h"
 #include "fuse/names/restarted_create.h"
-#include "fuse/ops/entry_replies.h"
 #include "fuse/ops/operations.h"
+#include "fuse/ops/replies.h"
 #include "fuse/ops/snapshot_operations.h"
 
 namespace epochfs::fuse {

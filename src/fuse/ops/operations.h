@@ -3,12 +3,14 @@
 //  - readdirplus would save nothing, because the kernel may not cache a file's entry.
 #pragma once
 
-#include "fuse/ops/request.h"
+#include "fuse/ops/replies.h"
 
 namespace epochfs::fuse {
 
 void BindNameOperations(fuse_lowlevel_ops& operations);
-void BindAttributeOperations(fuse_lowlevel_ops& operations);
+void BindGetattrOperation(fuse_lowlevel_ops& operations);
+void BindSetattrOperation(fuse_lowlevel_ops& operations);
+void BindXattrOperations(fuse_lowlevel_ops& operations);
 void BindDirectoryOperations(fuse_lowlevel_ops& operations);
 void BindFileOperations(fuse_lowlevel_ops& operations);
 void BindWriteOperations(fuse_lowlevel_ops& operations);
@@ -20,12 +22,9 @@ void InterceptRefreshRequests(fuse_lowlevel_ops& operations);
 // For the hidden connection.
 void BindHiddenOperations(fuse_lowlevel_ops& operations);
 
-void ReplyWithData(Request& request, BytesList data, bool allows_threaded_reply);
-// A `buffer_size` of 0 asks for the size of the reply.
-Status ReplyWithXattr(Request& request, std::string_view value, size_t buffer_size);
-Status ReplyWithXattrNames(Request& request, std::span<const std::string> names,
-                           size_t buffer_size);
-
+// Answers like a getattr. `seeking_file` is set for that of lseek.
+Task<Status> ReplyWithCurrentAttributes(Request& request, KernelNode node,
+                                        std::optional<FileHandle> seeking_file);
 // If the calling thread is listing `parent`, makes the rest of that listing prefetch attributes.
 void RecordLookupDuringListing(Request& request, InodeId parent);
 

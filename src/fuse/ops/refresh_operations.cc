@@ -2,7 +2,6 @@
 #include <absl/strings/numbers.h>
 #include <absl/strings/strip.h>
 
-#include "fuse/ops/entry_replies.h"
 #include "fuse/ops/operations.h"
 
 namespace epochfs::fuse {

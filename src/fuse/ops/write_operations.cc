@@ -38,7 +38,8 @@ Task<Status> WriteFromCaller(Request& request, KernelNode node, FileHandle file,
                       co_await mount.page_cache.BeginChange(file, offset, write.data.size()));
   CO_ASSIGN_OR_RETURN(
       const uint64_t actual_offset,
-      co_await WriteOrAppend(request, file, node, offset, write.data, (flags & O_APPEND) != 0));
+      co_await WriteOrAppend({request, mount.client, mount.kernel_sizes, file, node}, offset,
+                             write.data, (flags & O_APPEND) != 0));
   // Only a successful reply raises the cached size, and only to the requested end. If that leaves
   // a gap, the kernel zeroes it when the caller next runs, by when it can have newer bytes.
   const bool has_pages = mount.page_cache.MayHaveVisiblePages(node.inode());

@@ -6,7 +6,6 @@
 #include <unistd.h>
 
 #include "base/text_file.h"
-#include "fuse/ops/mount_state.h"
 #include "fuse/pages/cached_pages.h"
 #include "protocol/limits.h"
 
@@ -182,13 +181,6 @@ Status HiddenConnection::Mount(fuse_lowlevel_ops operations, const KernelFeature
   writes_back_copies_ = features.drops_pages_during_writeback;
   operations.lookup = LookUpInode;
   operations.getattr = ReplyWithAttributes;
-  operations.retrieve_reply = [](fuse_req_t request, void* /*cookie*/, fuse_ino_t /*node_id*/,
-                                 off_t /*offset*/, fuse_bufvec* /*data*/) {
-    HiddenConnection& connection = GetMountState(request).hidden_connection;
-    ++connection.received_barrier_count_;
-    connection.barrier_received_.NotifyAll();
-    fuse_reply_none(request);
-  };
   FileDescriptor root;  // After a failure, the device must be closed first.
   FileDescriptor device(open("/dev/fuse", O_RDWR | O_CLOEXEC));
   if (!device.is_valid()) return MakeSystemError(errno, "open /dev/fuse");

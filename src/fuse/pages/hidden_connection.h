@@ -25,7 +25,7 @@ class HiddenConnection final : public KernelChannel {
   HiddenConnection(SystemRuntime& runtime, MountState& mount, const KernelSession& visible_session)
       : runtime_(runtime), visible_session_(visible_session), session_(dispatcher_, mount) {}
 
-  // `operations` must handle open, read, write, fsync and release.
+  // `operations` must handle open, read, write, fsync, release and retrieve_reply.
   Status Mount(fuse_lowlevel_ops operations, const KernelFeatures& features);
   bool is_mounted() const { return root_.is_valid(); }
   int device() const { return session_.device(); }
@@ -36,6 +36,11 @@ class HiddenConnection final : public KernelChannel {
   // Starts the handlers of the queued requests.
   void ReceiveRequests() { std::ignore = dispatcher_.ReceiveRequests(); }
   Bytes ShareRequestData(std::string_view data) const { return dispatcher_.ShareRequestData(data); }
+  // Call for each retrieve_reply; see KernelSession::QueueBarrier.
+  void RecordBarrier() {
+    ++received_barrier_count_;
+    barrier_received_.NotifyAll();
+  }
   // Call before either session is destroyed, while both still serve requests.
   Task<> Stop();
 

@@ -34,13 +34,12 @@ bool StoreInPage(pid_t thread_id, char* address, std::string_view data) {
 bool StoreInBuffers(pid_t thread_id, const SystemCall& call, uint64_t skipped_size,
                     std::string_view data) {
   const size_t page_size = getpagesize();
-  for (const iovec& buffer : ReadBufferList(GetProcInspector(), thread_id, call)) {
-    size_t offset = std::min<uint64_t>(skipped_size, buffer.iov_len);
-    skipped_size -= offset;
-    while (offset < buffer.iov_len && !data.empty()) {
+  const BufferList buffers = ReadBufferList(GetProcInspector(), thread_id, call);
+  for (const iovec& buffer : SliceBuffers(buffers, skipped_size, data.size())) {
+    for (size_t offset = 0; offset < buffer.iov_len;) {
       char* address = static_cast<char*>(buffer.iov_base) + offset;
-      const size_t size = std::min({buffer.iov_len - offset, data.size(),
-                                    page_size - (std::bit_cast<uintptr_t>(address) % page_size)});
+      const size_t size = std::min(buffer.iov_len - offset,
+                                   page_size - (std::bit_cast<uintptr_t>(address) % page_size));
       if (!StoreInPage(thread_id, address, data.substr(0, size))) return false;
       data.remove_prefix(size);
       offset += size;
@@ -50,23 +49,23 @@ bool StoreInBuffers(pid_t thread_id, const SystemCall& call, uint64_t skipped_si
 }
 
 // Returns whether the buffer's current pages have all of `data`.
-Task<Result<bool>> StoreInCurrentPages(Request& request, InodeId inode, uint64_t offset,
+Task<Result<bool>> StoreInCurrentPages(CallingThread& request, InodeId inode, uint64_t offset,
                                        Bytes data) {
   const pid_t thread_id = request.thread_id();
   CO_ASSIGN_OR_RETURN(const SystemCall call, co_await ReadSystemCall(request, inode));
   const std::optional<uint64_t> call_offset =
       ReadCallOffset(request.inspector(), thread_id, call, inode);
   if (!call_offset || offset < *call_offset) co_return false;
-  co_return co_await ComputeOnWorker(request.mount().runtime, [=] {
+  co_return co_await ComputeOnWorker(request.context().runtime, [=] {
     return StoreInBuffers(thread_id, call, offset - *call_offset, data.view());
   });
 }
 
 }  // namespace
 
-Task<Status> FillReadBuffer(Request& request, InodeId inode, uint64_t offset, const BytesList& data,
+Task<Status> FillReadBuffer(CallingThread& request, PageCache& page_cache, InodeId inode,
+                            uint64_t offset, const BytesList& data,
                             absl::FunctionRef<void()> reply) {
-  PageCache& page_cache = request.mount().page_cache;
   PageWatch& watch = page_cache.watch();
   const uint64_t old_version = std::exchange(request.thread().page_watch_version, watch.version());
   bool is_stored = false;

@@ -1,6 +1,7 @@
 #pragma once
 
-#include "fuse/ops/request.h"
+#include "fuse/caller/calling_thread.h"
+#include "fuse/pages/page_cache.h"
 
 namespace epochfs::fuse {
 
@@ -10,7 +11,8 @@ namespace epochfs::fuse {
 // If the kernel has dropped the pages of the caller's buffer, the reply is a late store (see
 // PageWatch), which ends in SIGBUS if another thread has loaded such a page again. So where /proc
 // reveals the buffer, this function first stores the data to the buffer's current pages.
-Task<Status> FillReadBuffer(Request& request, InodeId inode, uint64_t offset, const BytesList& data,
+Task<Status> FillReadBuffer(CallingThread& request, PageCache& page_cache, InodeId inode,
+                            uint64_t offset, const BytesList& data,
                             absl::FunctionRef<void()> reply);
 
 }  // namespace epochfs::fuse

@@ -1,6 +1,7 @@
 #include <gtest/gtest.h>
 
 #include "fake_inode.h"
+#include "fuse/cache/end_of_file_calls.h"
 #include "support/assertions.h"
 #include "support/client_files.h"
 #include "support/simulated_cluster.h"
@@ -125,6 +126,53 @@ TEST_F(KernelSizesTest, ThreadThatWaitsForThePageInALaterCopyFailsNoRead) {
     CO_ASSERT_OK(co_await inode_.RunSplice());
     EXPECT_EQ(inode_.failed_read_count(), 0);
   });
+}
+
+// The kernel has taken the cached size for the offset of a call, and another client appends first.
+class EndOfFileCallTest : public KernelSizesTest {
+ protected:
+  EndOfFileCallTest() {
+    simulator_.Run(inode_.sizes().PrepareOpenReply(inode_.node(), file_, 6, O_WRONLY, kThread));
+    simulator_.Run(CommitAppend("gh"));
+  }
+
+  EndOfFileCall BeginCall(const SystemCall& call) {
+    GetThread(kThread).call = call;
+    return {request_.emplace(callers_, kThread), reader_, inode_.sizes(), file_, inode_.node()};
+  }
+  Result<uint64_t> WriteAtFormerEnd(const SystemCall& call) {
+    return simulator_.Run(
+        WriteOrAppend(BeginCall(call), 6, Bytes::Copy("X"), /*has_append_flag=*/false));
+  }
+  std::string ReadContent() {
+    const FileHandle file = OpenFile(writer_, O_RDONLY);
+    return simulator_.Run(ReadFile(writer_, file, 0, 100)).value();
+  }
+
+  const FileHandle file_ = simulator_.Run(OpenFileHandle(reader_, "file", O_WRONLY)).value();
+  std::optional<FakeRequest> request_;
+};
+
+TEST_F(EndOfFileCallTest, AppendFollowsTheRemoteOne) {
+  EXPECT_OK(WriteAtFormerEnd({.type = SystemCall::Type::kSynchronous, .write_flags = RWF_APPEND}));
+  EXPECT_EQ(ReadContent(), "abcdefghX");
+}
+
+TEST_F(EndOfFileCallTest, UnreadableWriteFailsOnceWithoutAnEffect) {
+  EXPECT_ERROR(WriteAtFormerEnd({.type = SystemCall::Type::kIoUring}), ErrorCode::kInterrupted);
+  EXPECT_EQ(ReadContent(), "abcdefgh");
+  EXPECT_EQ(inode_.cached_size(), 8);
+  EXPECT_OK(WriteAtFormerEnd({.type = SystemCall::Type::kIoUring}));
+  EXPECT_EQ(ReadContent(), "abcdefXh");
+}
+
+TEST_F(EndOfFileCallTest, RollbackOfAFailedAioWriteKeepsTheRemoteAppend) {
+  pb::AttributeChanges changes;
+  changes.set_size(6);
+  EXPECT_ERROR(
+      simulator_.Run(TruncateOpenFile(BeginCall({.type = SystemCall::Type::kAio}), changes)),
+      ErrorCode::kInterrupted);
+  EXPECT_EQ(ReadContent(), "abcdefgh");
 }
 
 }  // namespace

@@ -1,4 +1,4 @@
-#include "fuse/cache/kernel_cache_updater.h"
+#include "fuse/ops/kernel_cache_updater.h"
 
 #include <map>
 

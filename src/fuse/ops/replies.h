@@ -1,5 +1,5 @@
-// Describes entries to the kernel. Call each function directly after the operation that returned
-// `attributes`.
+// Orders the preparation, recording and sending of the replies with entries, attributes and data.
+// Call each function directly after the operation that returned `attributes`.
 //
 // No reply of a mount has a timeout. A timeout starts only when the calling thread runs, and a
 // stopped mount cannot end it, so it could outlast any grant.
@@ -20,5 +20,16 @@ void SendFileEntry(Request& request, const fuse_entry_param& entry);
 // Replies with an entry of any type.
 Status ReplyWithEntry(Request& request, KernelNode parent, const std::string& name,
                       const Result<pb::Attributes>& attributes);
+
+// Call after KernelSizes::PrepareAttributesReply. Returns false if the kernel no longer waits.
+bool SendAttributes(Request& request, KernelNode node, const pb::Attributes& attributes);
+// For a setattr. Includes the preparation, and has the same result.
+Task<bool> ReplyToChange(Request& request, KernelNode node, const pb::Attributes& attributes);
+
+void ReplyWithData(Request& request, BytesList data, bool allows_threaded_reply);
+// A `buffer_size` of 0 asks for the size of the reply.
+Status ReplyWithXattr(Request& request, std::string_view value, size_t buffer_size);
+Status ReplyWithXattrNames(Request& request, std::span<const std::string> names,
+                           size_t buffer_size);
 
 }  // namespace epochfs::fuse

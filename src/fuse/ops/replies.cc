@@ -1,7 +1,12 @@
-#include "fuse/ops/entry_replies.h"
+#include "fuse/ops/replies.h"
+
+#include <climits>
 
 namespace epochfs::fuse {
 namespace {
+
+// The C library sizes the buffer of readdir by st_blksize, and each read takes the lock.
+constexpr blksize_t kContendedDirectoryIoSize = 512 * kKiB;
 
 Status ReplyWithDirectory(Request& request, KernelNode parent, const std::string& name,
                           const pb::Attributes& attributes) {
@@ -61,6 +66,51 @@ Status ReplyWithEntry(Request& request, KernelNode parent, const std::string& na
   if (S_ISDIR(attributes->mode())) return ReplyWithDirectory(request, parent, name, *attributes);
   SendFileEntry(request, MakeFileEntry(request.mount(), parent, name, *attributes));
   return {};
+}
+
+bool SendAttributes(Request& request, KernelNode node, const pb::Attributes& attributes) {
+  request.mount().reported_attributes.Record(attributes);
+  struct stat values = ToStat(attributes);
+  if (request.mount().directory_gate.IsContended(node.inode()))
+    values.st_blksize = kContendedDirectoryIoSize;
+  if (request.is_mutation() && !request.is_answered())
+    request.mount().kernel_sizes.RecordChangingThread(node, request.thread_id());
+  const Duration timeout =
+      request.is_mutation() ? 0s : PublishGetattrReply(request, node, attributes);
+  return request.Reply(fuse_reply_attr, &values, ToSeconds(timeout));
+}
+
+Task<bool> ReplyToChange(Request& request, KernelNode node, const pb::Attributes& attributes) {
+  KernelSizes& kernel_sizes = request.mount().kernel_sizes;
+  co_await kernel_sizes.PrepareChangeReply(node, attributes.size());
+  co_await kernel_sizes.PrepareAttributesReply(request, node, attributes.size());
+  co_return SendAttributes(request, node, attributes);
+}
+
+void ReplyWithData(Request& request, BytesList data, bool allows_threaded_reply) {
+  if (data.size() >= IOV_MAX) data = {Concatenate(data)};
+  const IoVectors parts = ToIoVectors(data);
+  if (allows_threaded_reply) request.AllowThreadedReply(std::move(data));
+  request.Reply(fuse_reply_iov, parts.data(), parts.size());
+}
+
+Status ReplyWithXattr(Request& request, std::string_view value, size_t buffer_size) {
+  if (buffer_size == 0) {
+    request.Reply(fuse_reply_xattr, value.size());
+  } else if (buffer_size >= value.size()) {
+    request.Reply(fuse_reply_buf, value.data(), value.size());
+  } else {
+    return MakeError(ErrorCode::kOutOfRange, "size={} exceeds buffer_size={}", value.size(),
+                     buffer_size);
+  }
+  return {};
+}
+
+Status ReplyWithXattrNames(Request& request, std::span<const std::string> names,
+                           size_t buffer_size) {
+  std::string list;
+  for (const std::string& name : names) list.append(name).push_back('\0');
+  return ReplyWithXattr(request, list, buffer_size);
 }
 
 }  // namespace epochfs::fuse

@@ -1,0 +1,75 @@
+#include "fuse/names/directory_calls.h"
+
+#include <sys/stat.h>
+
+#include <algorithm>
+
+#include "fuse/caller/path_calls.h"
+
+namespace epochfs::fuse {
+namespace {
+
+// Judges only by the parent's name, because the call may just pass through `directory`.
+bool MayBeInDirectory(const MountedTree& tree, const std::filesystem::path& path,
+                      InodeId directory) {
+  if (!path.has_filename()) return false;
+  const std::filesystem::path parent_name = path.parent_path().filename();
+  if (parent_name.empty() || parent_name == ".") return true;
+  if (directory == tree.root) return parent_name == tree.mount_point.filename();
+  return 0 < std::ranges::count(tree.nodes.ListLocations(directory), parent_name.native(),
+                                &DirectoryNodes::Location::second);
+}
+
+}  // namespace
+
+Task<bool> IsStatOfDescendant(CallingThread& request, MountedTree tree, KernelNode node,
+                              const SystemCall& call) {
+  const InodeId directory = node.inode();
+  // A link that the kernel has followed back to `directory` may have been removed since.
+  if (!IsStatByPath(call) || request.thread().has_found_symlink) co_return false;
+  const std::filesystem::path names = co_await ComputeOnWorker(
+      request.context().path_readers,
+      std::bind_front(ReadPathInMount, std::ref(request.inspector()), request.thread_id(), call,
+                      tree.mount_point.native()));
+  // The request for the result directly follows the lookup of the last name, or the use of a cached
+  // entry. Renames since then may have made `directory` an ancestor of `names`.
+  if (names.filename() == request.thread().found_directory_name ||
+      names.filename() == tree.nodes.GetLocation(node).second) {
+    co_return false;
+  }
+  // `names` can start with the kernel's name of a descriptor, which a remote move may have
+  // outdated.
+  const auto is_special = [](const auto& name) {
+    return name.empty() || name == "." || name == "..";
+  };
+  if (std::any_of(names.begin(), names.end(), is_special)) co_return false;
+  InodeId parent = tree.root;
+  bool is_descendant = false;
+  for (const std::filesystem::path& name : names) {
+    is_descendant |= parent == directory;
+    const auto entry = co_await tree.client.Lookup(request.caller(), parent, name.native(),
+                                                   Freshness::kDirectoryPermissions);
+    if (!entry) co_return is_descendant&& entry.error().code == ErrorCode::kNotFound;
+    if (S_ISLNK(entry->mode())) co_return false;
+    parent = InodeId{entry->inode()};
+  }
+  co_return is_descendant;
+}
+
+Task<bool> PredictChange(CallingThread& request, MountedTree tree, InodeId directory,
+                         const SystemCall& call) {
+  const std::optional<NameChange> change = co_await ReadNameChange(request, call);
+  if (!change) co_return false;
+  bool will_change = false;
+  for (const std::filesystem::path& path : change->paths) {
+    if (!MayBeInDirectory(tree, path, directory)) continue;
+    const auto entry = co_await tree.client.Lookup(
+        request.caller(), directory, path.filename().native(), Freshness::kDirectoryPermissions);
+    if (&path == change->paths.data())
+      will_change =
+          change->is_removal ? entry.has_value() : HasErrorCode(entry, ErrorCode::kNotFound);
+  }
+  co_return will_change;
+}
+
+}  // namespace epochfs::fuse

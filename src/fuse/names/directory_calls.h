@@ -1,0 +1,28 @@
+// Relates the path of a call to the directory whose getattr it has sent.
+#pragma once
+
+#include "client/client.h"
+#include "fuse/caller/calling_thread.h"
+#include "fuse/names/directory_nodes.h"
+
+namespace epochfs::fuse {
+
+struct MountedTree {
+  Client& client;
+  const DirectoryNodes& nodes;
+  const std::filesystem::path& mount_point;
+  InodeId root;
+};
+
+// Returns true only if `call` is a stat of a path below `node`, so that it does not return the
+// attributes of `node`. It costs several times as much as a getattr, and waits for any page fault
+// on the path, so the caller must be able to cancel it.
+Task<bool> IsStatOfDescendant(CallingThread& request, MountedTree tree, KernelNode node,
+                              const SystemCall& call);
+
+// Returns whether `call` will probably change `directory`, and loads the names that it needs. See
+// directory_gate.h.
+Task<bool> PredictChange(CallingThread& request, MountedTree tree, InodeId directory,
+                         const SystemCall& call);
+
+}  // namespace epochfs::fuse
