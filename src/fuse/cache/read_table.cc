@@ -8,7 +8,7 @@ std::optional<BytesList> ReadTable::FindData(const Read& read, TimePoint time,
                                              absl::FunctionRef<bool(uint64_t size)> may_read) {
   std::optional<RangeList> ranges;
   {
-    const absl::ReaderMutexLock lock(&mutex_);
+    const std::shared_lock lock(mutex_);
     const auto entry = handles_.find(read.handle);
     if (entry == handles_.end()) return std::nullopt;
     const Handle& handle = entry->second;
@@ -30,7 +30,7 @@ std::optional<BytesList> ReadTable::FindData(const Read& read, TimePoint time,
 }
 
 void ReadTable::RecordHit(FileHandle handle, uint64_t offset, uint64_t size) {
-  const absl::ReaderMutexLock lock(&mutex_);
+  const std::shared_lock lock(mutex_);
   if (const auto entry = handles_.find(handle); entry != handles_.end()) {
     entry->second.byte_count.fetch_add(size, std::memory_order_relaxed);
     entry->second.end_offset.store(offset + size, std::memory_order_relaxed);
@@ -53,7 +53,7 @@ std::optional<ReadTable::RangeList> ReadTable::FindRanges(const File& file, cons
 
 bool ReadTable::RecordRead(FileHandle handle, InodeId inode) {
   if (handles_.contains(handle)) return true;
-  const absl::MutexLock lock(&mutex_);
+  const std::scoped_lock lock(mutex_);
   File& file = files_[inode];
   file.state.inode = inode;
   ++file.handle_count;
@@ -68,7 +68,7 @@ void ReadTable::Publish(const Read& read, const FileState& state, TimePoint time
   const bool is_outdated = file.state.version != state.version || file.state.size != state.size;
   std::vector<CachedRange> ranges;
   if (is_outdated || !FindRanges(file, read)) ranges = list_ranges();
-  const absl::MutexLock lock(&mutex_);
+  const std::scoped_lock lock(mutex_);
   if (is_outdated) ClearRanges(file);
   if (range_count_ + ranges.size() > kMaxRangeCount) {
     for (auto& [inode, other_file] : files_) ClearRanges(other_file);
@@ -104,20 +104,20 @@ void ReadTable::ClearRanges(File& file) {
 void ReadTable::Suspend(InodeId inode) {
   const auto file = files_.find(inode);
   if (file == files_.end() || file->second.state.expiry == TimePoint()) return;
-  const absl::MutexLock lock(&mutex_);
+  const std::scoped_lock lock(mutex_);
   file->second.state.expiry = {};
 }
 
 void ReadTable::SuspendAll() {
   if (!std::exchange(may_have_enabled_handle_, false)) return;
-  const absl::MutexLock lock(&mutex_);
+  const std::scoped_lock lock(mutex_);
   for (auto& [id, handle] : handles_) handle.expiry = {};
 }
 
 ReadTable::Usage ReadTable::DisableHandle(FileHandle handle) {
   const auto entry = handles_.find(handle);
   if (entry == handles_.end()) return {};
-  const absl::MutexLock lock(&mutex_);
+  const std::scoped_lock lock(mutex_);
   entry->second.expiry = {};
   return {.byte_count = entry->second.byte_count.exchange(0),
           .end_offset = entry->second.end_offset};
@@ -127,7 +127,7 @@ void ReadTable::RemoveHandle(FileHandle handle) {
   const auto entry = handles_.find(handle);
   if (entry == handles_.end()) return;
   File& file = *entry->second.file;
-  const absl::MutexLock lock(&mutex_);
+  const std::scoped_lock lock(mutex_);
   handles_.erase(entry);
   if (--file.handle_count > 0) return;
   ClearRanges(file);

@@ -8,12 +8,12 @@
 #include <absl/container/btree_map.h>
 #include <absl/container/node_hash_map.h>
 #include <absl/functional/function_ref.h>
-#include <absl/synchronization/mutex.h>
 
 #include <atomic>
 #include <optional>
 #include <vector>
 
+#include "base/adaptive_mutex.h"
 #include "client/cache/cached_range.h"
 #include "client/client_types.h"
 #include "fuse/cache/content_version.h"
@@ -87,7 +87,7 @@ class ReadTable {
   void AddRange(File& file, CachedRange range);
   void ClearRanges(File& file);
 
-  absl::Mutex mutex_;  // Only the event loop changes the maps, so it reads them unlocked.
+  AdaptiveMutex mutex_;  // Only the event loop changes the maps, so it reads them unlocked.
   absl::node_hash_map<InodeId, File> files_;
   absl::node_hash_map<FileHandle, Handle> handles_;
   size_t range_count_ = 0;

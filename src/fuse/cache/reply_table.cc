@@ -71,7 +71,7 @@ Outcome ReplyTable::FindReply(const Query& query, TableReply& reply) {
   const fuse_in_header& header = query.header;
   const auto thread_id = static_cast<pid_t>(header.pid);
   reply.header = {.len = sizeof(reply.header), .unique = header.unique};
-  const absl::MutexLock lock(&mutex_);
+  const std::scoped_lock lock(mutex_);
   const auto entry = callers_.find(thread_id);
   if (entry == callers_.end()) return Outcome::kMiss;
   Caller& caller = entry->second;
@@ -234,7 +234,7 @@ void ReplyTable::StoreAttributes(KernelNode node, ExportedAttributes exported, T
                .name = std::move(name),
                .allows_acl_replies = allows_acl_replies};
   row.attributes = std::move(exported.attributes);
-  const absl::MutexLock lock(&mutex_);
+  const std::scoped_lock lock(mutex_);
   lease_expiries_[ToInteger(exported.lease.shard_id)] = exported.lease.expiry;
   InodeRow& stored_row = inodes_[node.inode()];
   // A lookup's handler must not discard the hits that lead to a grant on the times.
@@ -245,7 +245,7 @@ void ReplyTable::StoreAttributes(KernelNode node, ExportedAttributes exported, T
 void ReplyTable::AllowAclReplies(KernelNode node) {
   const auto row = inodes_.find(node.inode());
   if (row == inodes_.end() || row->second.node_id != node.id) return;
-  const absl::MutexLock lock(&mutex_);
+  const std::scoped_lock lock(mutex_);
   row->second.allows_acl_replies = true;
 }
 
@@ -253,7 +253,7 @@ void ReplyTable::StoreEntry(KernelNode parent, std::string_view name, KernelNode
                             ExportLease lease) {
   if (entry_count_ >= kMaxEntryCount) InvalidateAllRows();
   const EntryRow row{.parent_node_id = parent.id, .node_id = node.id, .shard_id = lease.shard_id};
-  const absl::MutexLock lock(&mutex_);
+  const std::scoped_lock lock(mutex_);
   lease_expiries_[ToInteger(lease.shard_id)] = lease.expiry;
   if (entries_[parent.inode()].insert_or_assign(ToKey(name), row).second) ++entry_count_;
 }
@@ -262,14 +262,14 @@ void ReplyTable::InvalidateAttributes(InodeId inode) {
   read_table_.Suspend(inode);
   const auto row = inodes_.find(inode);
   if (row == inodes_.end()) return;
-  const absl::MutexLock lock(&mutex_);
+  const std::scoped_lock lock(mutex_);
   inodes_.erase(row);
 }
 
 void ReplyTable::InvalidateEntry(InodeId directory, std::string_view name) {
   const auto rows = entries_.find(directory);
   if (rows == entries_.end() || !rows->second.contains(ToKey(name))) return;
-  const absl::MutexLock lock(&mutex_);
+  const std::scoped_lock lock(mutex_);
   entry_count_ -= rows->second.erase(ToKey(name));
   if (rows->second.empty()) entries_.erase(rows);
 }
@@ -277,7 +277,7 @@ void ReplyTable::InvalidateEntry(InodeId directory, std::string_view name) {
 void ReplyTable::InvalidateAllEntries(InodeId directory) {
   const auto rows = entries_.find(directory);
   if (rows == entries_.end()) return;
-  const absl::MutexLock lock(&mutex_);
+  const std::scoped_lock lock(mutex_);
   entry_count_ -= rows->second.size();
   entries_.erase(rows);
 }
@@ -292,7 +292,7 @@ void ReplyTable::InvalidateAllRows() {
   read_table_.SuspendAll();
   decltype(inodes_) inodes;  // These two are destroyed after the unlock.
   decltype(entries_) entries;
-  const absl::MutexLock lock(&mutex_);
+  const std::scoped_lock lock(mutex_);
   inodes.swap(inodes_);
   entries.swap(entries_);
   entry_count_ = 0;
@@ -301,7 +301,7 @@ void ReplyTable::InvalidateAllRows() {
 void ReplyTable::LimitDirectory(InodeId directory, TimePoint expiry) {
   const auto row = inodes_.find(directory);
   if (row == inodes_.end() || row->second.expiry <= expiry) return;
-  const absl::MutexLock lock(&mutex_);
+  const std::scoped_lock lock(mutex_);
   row->second.expiry = expiry;
 }
 
@@ -313,7 +313,7 @@ void ReplyTable::RecordReport(const pb::Attributes& attributes, uint64_t sequenc
 }
 
 uint64_t ReplyTable::TakeLookupCount(KernelNode directory) {
-  const absl::MutexLock lock(&mutex_);
+  const std::scoped_lock lock(mutex_);
   inodes_.erase(directory.inode());
   const auto count = lookup_counts_.extract(directory.id);
   return count ? count.mapped() : 0;
@@ -322,13 +322,13 @@ uint64_t ReplyTable::TakeLookupCount(KernelNode directory) {
 uint32_t ReplyTable::TakeInexactHitCount(InodeId directory) {
   const auto row = inodes_.find(directory);
   if (row == inodes_.end()) return 0;
-  const absl::MutexLock lock(&mutex_);
+  const std::scoped_lock lock(mutex_);
   return std::exchange(row->second.hit_count, 0);
 }
 
 void ReplyTable::EnableCaller(pid_t thread_id, const Credentials& credentials,
                               const CallerState& state) {
-  const absl::MutexLock lock(&mutex_);
+  const std::scoped_lock lock(mutex_);
   Caller& caller = callers_[thread_id];
   // An asynchronous request, such as a readahead, can end during a later call of its thread.
   if (caller.hits.count > 0) return;
@@ -342,7 +342,7 @@ void ReplyTable::EnableCaller(pid_t thread_id, const Credentials& credentials,
 void ReplyTable::DisableCaller(pid_t thread_id) {
   const auto caller = callers_.find(thread_id);
   if (caller == callers_.end() || !caller->second.is_enabled) return;
-  const absl::MutexLock lock(&mutex_);
+  const std::scoped_lock lock(mutex_);
   caller->second.is_enabled = false;
 }
 
@@ -351,7 +351,7 @@ void ReplyTable::TakeHits(pid_t thread_id, HitsVisitor visit) {
   if (caller == callers_.end()) return;
   Hits hits;
   {
-    const absl::MutexLock lock(&mutex_);
+    const std::scoped_lock lock(mutex_);
     if (caller->second.hits.count == 0) return;
     std::swap(hits, caller->second.hits);
   }
@@ -361,7 +361,7 @@ void ReplyTable::TakeHits(pid_t thread_id, HitsVisitor visit) {
 void ReplyTable::TakeAllHits(HitsVisitor visit) {
   std::vector<std::pair<pid_t, Hits>> all_hits;
   {
-    const absl::MutexLock lock(&mutex_);
+    const std::scoped_lock lock(mutex_);
     for (const pid_t thread_id : threads_with_hits_) {
       Caller& caller = callers_.at(thread_id);
       caller.is_listed = false;
@@ -373,7 +373,7 @@ void ReplyTable::TakeAllHits(HitsVisitor visit) {
 }
 
 void ReplyTable::RemoveIdleCallers() {
-  const absl::MutexLock lock(&mutex_);
+  const std::scoped_lock lock(mutex_);
   absl::erase_if(callers_, [](const auto& entry) { return !entry.second.is_listed; });
 }
 

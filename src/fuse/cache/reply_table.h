@@ -10,7 +10,6 @@
 
 #include <absl/container/flat_hash_map.h>
 #include <absl/container/node_hash_map.h>
-#include <absl/synchronization/mutex.h>
 #include <linux/fuse.h>
 
 #include <array>
@@ -21,6 +20,7 @@
 #include <string>
 #include <vector>
 
+#include "base/adaptive_mutex.h"
 #include "client/client_types.h"
 #include "fuse/cache/read_table.h"
 #include "fuse/names/lookup_history.h"
@@ -180,7 +180,7 @@ class ReplyTable final : public ExportObserver {
   std::atomic<TimePoint> rename_check_end_time_;
   std::vector<UnsentCount> unsent_reply_counts_{1024};
   // Guards the rest. Only the event loop changes rows and adds callers, so it finds them unlocked.
-  absl::Mutex mutex_;
+  AdaptiveMutex mutex_;
   std::array<TimePoint, kMaxShardCount> lease_expiries_{};
   absl::node_hash_map<InodeId, InodeRow> inodes_;
   absl::flat_hash_map<InodeId, absl::flat_hash_map<std::string, EntryRow>> entries_;  // By parent.

@@ -1,8 +1,7 @@
 // Orders the preparation, recording and sending of the replies with entries, attributes and data.
 // Call each function directly after the operation that returned `attributes`.
 //
-// No reply of a mount has a timeout. A timeout starts only when the calling thread runs, and a
-// stopped mount cannot end it, so it could outlast any grant.
+// Only directories get timeouts; see directory_timeouts.h.
 #pragma once
 
 #include "fuse/ops/request.h"

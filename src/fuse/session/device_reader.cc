@@ -129,7 +129,7 @@ DeviceReader::Batch DeviceReader::ReceiveRequests() {
     }
   }
   batch.error_number = error_number_;
-  const absl::MutexLock lock(&queue_mutex_);
+  const std::scoped_lock lock(queue_mutex_);
   batch.messages.swap(queue_);
   return batch;
 }
@@ -137,12 +137,12 @@ DeviceReader::Batch DeviceReader::ReceiveRequests() {
 // The checks follow the path of a request.
 bool DeviceReader::HasUnreadRequests() {
   if (WaitUntilReadable(device_, /*timeout_ms=*/0)) return true;
-  const absl::MutexLock read_lock(&read_mutex_);
+  const std::scoped_lock read_lock(read_mutex_);
   return held_query_count_ > 0 || HasQueuedRequests();
 }
 
 bool DeviceReader::HasQueuedRequests() {
-  const absl::MutexLock lock(&queue_mutex_);
+  const std::scoped_lock lock(queue_mutex_);
   return !queue_.empty();
 }
 
@@ -152,7 +152,7 @@ Task<> DeviceReader::StopThreads() {
 }
 
 DeviceReader::ReadResult DeviceReader::ReadRequest(const MutableBytes& buffer, bool is_event_loop) {
-  absl::ReleasableMutexLock lock(&read_mutex_);
+  std::unique_lock lock(read_mutex_);
   ssize_t size = 0;
   do {  // ENOENT is for a request that an interrupt has ended.
     size = read(device_, buffer.data(), buffer.size());
@@ -173,7 +173,7 @@ DeviceReader::ReadResult DeviceReader::ReadRequest(const MutableBytes& buffer, b
   }
   const bool is_first = !is_query && QueueRequest(Bytes::Copy(message));
   const bool has_first_marker = QueueDueMarkers();
-  lock.Release();
+  lock.unlock();
   if (has_first_marker || (is_first && !is_event_loop)) WakeEventLoop();
   return is_query ? AnswerQuery(message, is_event_loop) : ReadResult::kQueued;
 }
@@ -187,7 +187,7 @@ DeviceReader::ReadResult DeviceReader::AnswerQuery(std::string_view message, boo
   const bool is_hit = responder_->FindReply(message, /*may_block=*/!is_event_loop, reply);
   if (reply.needs_path) path_reads_end_time_ = Clock::now() + kPathReadsDuration;
   if (!is_hit && reply.needs_path && is_event_loop && active_thread_count_ == 0 && !is_stopped_) {
-    const absl::MutexLock lock(&queue_mutex_);
+    const std::scoped_lock lock(queue_mutex_);
     deferred_query_ = Bytes::Copy(message);
     return ReadResult::kDeferred;
   }
@@ -201,13 +201,13 @@ DeviceReader::ReadResult DeviceReader::AnswerQuery(std::string_view message, boo
 }
 
 bool DeviceReader::QueueRequest(Bytes message) {
-  const absl::MutexLock lock(&queue_mutex_);
+  const std::scoped_lock lock(queue_mutex_);
   queue_.push_back(std::move(message));
   return queue_.size() == 1;
 }
 
 void DeviceReader::AddMarker(Bytes marker) {
-  const absl::MutexLock lock(&read_mutex_);
+  const std::scoped_lock lock(read_mutex_);
   markers_.push_back({std::move(marker), kMaxKernelQueueLength});
   if (QueueDueMarkers()) WakeEventLoop();
 }
@@ -252,7 +252,7 @@ void DeviceReader::WakeEventLoop() {
 
 void DeviceReader::ActivateThread() {
   if (active_thread_count_ >= max_thread_count_) return;
-  const absl::MutexLock lock(&threads_mutex_);
+  const std::scoped_lock lock(threads_mutex_);
   if (is_stopped_ || active_thread_count_ >= max_thread_count_) return;
   if (++active_thread_count_ > threads_.size()) threads_.emplace_back([this] { RunThread(); });
   activations_.release();
@@ -269,9 +269,9 @@ void DeviceReader::RunThread() {
 }
 
 void DeviceReader::ReadWhileActive(const MutableBytes& buffer) {
-  absl::ReleasableMutexLock lock(&queue_mutex_);
+  std::unique_lock lock(queue_mutex_);
   const Bytes deferred_query = std::exchange(deferred_query_, {});
-  lock.Release();
+  lock.unlock();
   if (!deferred_query.empty()) AnswerQuery(deferred_query.view(), /*is_event_loop=*/false);
   thread_local BusyWaiter busy_waiter;
   const auto has_request = [this] { return WaitUntilReadable(device_, /*timeout_ms=*/0); };

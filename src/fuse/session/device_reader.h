@@ -1,13 +1,12 @@
 #pragma once
 
-#include <absl/synchronization/mutex.h>
-
 #include <atomic>
 #include <memory>
 #include <semaphore>
 #include <thread>
 #include <vector>
 
+#include "base/adaptive_mutex.h"
 #include "base/bytes.h"
 #include "fuse/cache/table_responder.h"
 #include "runtime/system_runtime.h"
@@ -97,7 +96,7 @@ class DeviceReader {
   bool are_threads_stalled_ = false;
   bool has_other_source_ = false;
 
-  absl::Mutex read_mutex_;  // Held from a read until its request is queued. Guards the next four.
+  AdaptiveMutex read_mutex_;  // Held from a read until its request is queued. Guards the next four.
   std::vector<Marker> markers_;
   pid_t last_thread_id_ = 0;
   std::chrono::steady_clock::time_point window_start_time_;
@@ -113,14 +112,14 @@ class DeviceReader {
   std::atomic<std::chrono::steady_clock::time_point> large_reads_end_time_;
   std::atomic<uint32_t> copying_thread_count_ = 0;  // One more thread waits for the next request.
 
-  absl::Mutex queue_mutex_;
+  AdaptiveMutex queue_mutex_;
   std::vector<Bytes> queue_;
   Bytes deferred_query_;
 
   std::atomic<bool> is_stopped_ = false;
   std::atomic<uint32_t> active_thread_count_ = 0;
   std::counting_semaphore<> activations_{0};
-  absl::Mutex threads_mutex_;
+  AdaptiveMutex threads_mutex_;
   std::vector<std::jthread> threads_;
 };
 
