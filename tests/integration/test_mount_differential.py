@@ -162,10 +162,11 @@ class Operation:
                 return os.copy_file_range(source, target, size, offset // 64, offset)
 
         def store_through_mapping(file: int) -> bytes:
+            if has_set_id_bits(file):  # A load would clear them too.
+                return hashlib.sha256(os.pread(file, os.fstat(file).st_size, 0)).digest()
             access = mmap.ACCESS_WRITE if SUPPORTS_SHARED_MAPPINGS else mmap.ACCESS_COPY
             with mmap.mmap(file, max(os.fstat(file).st_size, 1), access=access) as mapping:
-                if not has_set_id_bits(file):
-                    mapping[offset % len(mapping)] = size % 256
+                mapping[offset % len(mapping)] = size % 256
                 mapping.flush()
                 return hashlib.sha256(mapping).digest()
 
