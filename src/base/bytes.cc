@@ -1,13 +1,11 @@
 #include "base/bytes.h"
 
-#include <algorithm>
-
 namespace epochfs {
 
 Bytes Bytes::Copy(std::string_view data) {
   if (data.empty()) return {};
   const MutableBytes buffer(data.size(), 1);
-  std::ranges::copy(data, buffer.data());
+  data.copy(buffer.data(), data.size());
   return buffer.Share();
 }
 
@@ -28,7 +26,7 @@ Bytes Concatenate(const BytesList& list) {
   if (list.size() == 1) return list.front();
   const MutableBytes buffer(GetTotalSize(list));
   char* output = buffer.data();
-  for (const Bytes& bytes : list) output = std::ranges::copy(bytes.view(), output).out;
+  for (const Bytes& bytes : list) output += bytes.view().copy(output, bytes.size());
   return buffer.Share();
 }
 
