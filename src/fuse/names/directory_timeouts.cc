@@ -44,6 +44,7 @@ void DirectoryTimeouts::Enable() {
 Duration DirectoryTimeouts::GrantEntryTimeout(CallingThread& request, const Location& location,
                                               KernelNode node, const pb::Attributes& attributes) {
   const InodeId parent = KernelNode(location.first).inode();
+  if (entries_.size() >= kMaxEntryCount) StartSweepTimer();
   if (!is_enabled_ || request.thread_id() == 0 || request.is_answered() ||
       runtime_.GetTime() < suspension_end_time_ || entries_.size() >= kMaxEntryCount ||
       IsSuspended(entry_suspensions_, parent)) {
@@ -189,8 +190,9 @@ Task<std::vector<LookupHistory::Lookup>> DirectoryTimeouts::FindRenameSources(
     co_return sources;
   }
   const TimePoint now = runtime_.GetTime();
+  const TimePoint retention_time = inspector_.ReadJiffyClock() - kEntryRetention;
   for (const auto& [key, entry] : entries_) {
-    if (key.second != names->source || entry->removal ||
+    if (key.second != names->source || entry->removal || !MayBeCached(*entry, retention_time) ||
         (key.second == names->target &&
          entry->lookup.parent_node_id == history.last().parent_node_id)) {
       continue;
