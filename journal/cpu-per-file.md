@@ -44,7 +44,7 @@ job's directory cost the same. A directory must now be unchanged for 5 s. Granti
 but each `mkdir` would wait for a revocation, and one dead client would stop the whole job.
 
 **The burst.** Reading a caller's memory can wait for a request to the same mount, so the event loop must not do it. A series of over 100 ms
-returns to the loop, which by then can poll; that limit was not measured.
+returned to the loop, which by then can poll; that limit was not measured. It was removed with [directory timeouts](directory-timeouts.md#the-stat-whose-path-is-read).
 
 ## What did not work
 

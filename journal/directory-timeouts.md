@@ -60,3 +60,15 @@ One error changes: a cached directory that is renamed onto a file, below a forme
 ## Results
 
 A file of the saturated main job now takes 69 requests instead of 162.
+
+### The stat whose path is read
+
+A directory that other clients change has no grant on its times, so each `stat` below it still costs a getattr, and a read of the caller's path. With fewer requests, a saturated
+mount seldom counted as busy, and the event loop passed those to their handler. That needs a worker, and looks up each name, which also ends the row of the file. The loop now hands such a request
+to a receiver thread, which stays for 1 ms. One run each, on a loaded machine and with probes attached:
+
+| Per file | Before | After |
+| --- | --- | --- |
+| Getattrs in their handler | 13.5 | 7.6 |
+| Lookups in their handler | 16.7 | 11.5 |
+| Paths read by a worker | 5.8 | 1.6 |

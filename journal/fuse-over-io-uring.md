@@ -1,5 +1,7 @@
 # FUSE over io_uring
 
+This transport was [removed](#removal). Commit `18f43ce6` has it, behind `EPOCHFS_FUSE_IO_URING=1`.
+
 ## Problem
 
 With the [reply table](reply-table.md), a cached request costs almost only its two wake-ups, which on `/dev/fuse` usually cross
@@ -36,3 +38,9 @@ follows a commit of the loop crosses once more. So the transport stays off by de
 
 The [independent test](reply-table.md#independent-test) also ran over io_uring on Linux 7.3: 1.1 million reads beside 12,000 changes, partly under faults,
 2,000 lock handoffs, killed callers and unmounts. It found no wrong answer or hang.
+
+## Removal
+
+Its gain came from the table's hits: 2,326 and 2,429 files/s against 1,887 to 2,172, for 5% more CPU time per file and a p99 of 69 to 85 ms instead of 45 to 53.
+[Directory timeouts](directory-timeouts.md) then removed three quarters of those hits. What was left could not pay for 900 lines, a thread per CPU, a kernel
+setting that is off by default, and three faults without a fix in user space: `ECANCELED`, the stalled queue, and the overtaken `RELEASE`.

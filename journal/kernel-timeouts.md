@@ -1,5 +1,7 @@
 # Stale entries, times and groups on a mount
 
+[Directory timeouts](directory-timeouts.md) have since returned, with a watchdog for the stopped mount.
+
 ## Found by
 
 The audit and the protocol review by models; `directory-cache.md` and `protocol-review.md` listed them as remaining.

@@ -86,7 +86,7 @@ The listing sends 45,000 requests and the import 110,000, so their number is now
 
 ## Cached directory entries
 
-The last row bounds their gain at about a tenth of the rate and a seventh of the CPU time. They were not built, because each way
+The last row bounds their gain at about a tenth of the rate and a seventh of the CPU time. They were built [later](directory-timeouts.md), but not at first, because each way
 to make them exact has an unsolved case:
 
 - The mount would hold the parent's `GETATTR` until a notification has dropped the entry. A create sends that request under the

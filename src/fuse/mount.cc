@@ -35,20 +35,6 @@ bool IsReadOnly(const std::vector<std::string>& fuse_options) {
   return is_read_only;
 }
 
-// EPOCHFS_FUSE_IO_URING=1 receives requests through io_uring, on the caller's CPU. That halves the
-// time of a cached call, and lets hits scale with the cores. It is off because it has had no
-// independent fault test, and because it needs fuse.enable_uring=Y. Turn it on for jobs that are
-// bound by path lookups. See journal/fuse-over-io-uring.md.
-uint64_t ChooseTransportFlag(const fuse::KernelFeatures& features) {
-  const char* value = std::getenv("EPOCHFS_FUSE_IO_URING");
-  if (value == nullptr || std::string_view(value) != "1") return 0;
-  if (features.supports_ring_transport) return fuse::kOverIoUring;
-  LOG(kWarning,
-      "requests use /dev/fuse instead of io_uring: it needs fuse.enable_uring=Y, and Linux 7.1.4 "
-      "or 6.18.39");
-  return 0;
-}
-
 // Returns the flags that the visible connection needs for mappings. No store reaches the pages of a
 // read-only mount, so it can map its visible inodes instead.
 uint64_t MountHiddenConnection(fuse::MountState& mount, const fuse::KernelFeatures& features,
@@ -113,8 +99,7 @@ Task<Status> ServeMount(SystemRuntime& runtime, Client& client, MountOptions opt
   mount.session.set_root(root);
   mount.reply_table.set_root(root);
   mount.directory_mover.set_root(root.inode());
-  const uint64_t flags = MountHiddenConnection(mount, features, IsReadOnly(fuse_options)) |
-                         ChooseTransportFlag(features);
+  const uint64_t flags = MountHiddenConnection(mount, features, IsReadOnly(fuse_options));
   CO_RETURN_IF_ERROR(mount.session.Mount(options.mount_point, fuse_options, operations,
                                          {.capabilities = kCapabilities, .extended_flags = flags}));
   CO_ASSIGN_OR_RETURN(const auto identity, fuse::ReadFileIdentity(options.mount_point));

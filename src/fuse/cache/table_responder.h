@@ -22,7 +22,6 @@ class TableResponder {
   // `message` is a query. Returns false if its handler must answer it. If `may_block`, this can
   // wait for a page fault of the caller, and so for other requests.
   bool FindReply(std::string_view message, bool may_block, TableReply& reply) const;
-  ReplyTable& table() const { return table_; }
 
  private:
   bool FindReadReply(const ReplyTable::Query& query, const fuse_read_in& request, bool may_block,

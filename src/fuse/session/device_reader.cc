@@ -95,7 +95,7 @@ Task<> DeviceReader::WaitForRequests() {
     co_return;
   }
   if (!watcher_) watcher_ = runtime_.WatchDescriptor(device_);
-  if (!has_active_thread && !has_other_source_) {
+  if (!has_active_thread) {
     co_await watcher_->WaitUntilReadable();
   } else {
     const auto wait_for_threads = [this]() -> Task<> { co_await wake_up_->Wait(); };

@@ -45,16 +45,6 @@ class DeviceReader {
   // Queues `marker` behind all requests but queries that the kernel has now. Thread-safe.
   void AddMarker(Bytes marker);
 
-  // For the requests and errors of another transport. The last two are thread-safe.
-  void ExpectOtherSource() { has_other_source_ = true; }
-  void AddRequest(Bytes message) {
-    if (QueueRequest(std::move(message))) WakeEventLoop();
-  }
-  void ReportError(int error_number) {
-    error_number_ = error_number;
-    WakeEventLoop();
-  }
-
  private:
   enum class ReadResult : uint8_t { kNoRequest, kAnswered, kQueued, kDeferred };
   struct Marker {
@@ -94,7 +84,6 @@ class DeviceReader {
   Timer progress_timer_;
   uint64_t checked_read_count_ = 0;
   bool are_threads_stalled_ = false;
-  bool has_other_source_ = false;
 
   AdaptiveMutex read_mutex_;  // Held from a read until its request is queued. Guards the next four.
   std::vector<Marker> markers_;

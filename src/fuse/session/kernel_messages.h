@@ -1,4 +1,4 @@
-// The parts of the FUSE protocol that both transports handle without libfuse.
+// The parts of the FUSE protocol that the mount handles without libfuse.
 #pragma once
 
 #include <linux/fuse.h>

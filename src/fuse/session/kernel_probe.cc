@@ -92,7 +92,6 @@ void RecordInitFlags(const fuse_in_header& request, KernelFeatures& features) {
   const auto* init = static_cast<const fuse_init_in*>(static_cast<const void*>(&request + 1));
   const uint64_t flags = (init->flags & FUSE_INIT_EXT) != 0 ? uint64_t{init->flags2} << 32 : 0;
   features.supports_passthrough = (flags & kPassthrough) != 0;
-  features.supports_ring_transport = (flags & kOverIoUring) != 0;
   features.supports_visible_mappings = (flags & kDirectIoAllowMmap) != 0;
 }
 
@@ -140,12 +139,6 @@ Result<KernelFeatures> ProbeKernel() {
   utsname system{};
   uname(&system);
   state.features.drops_pages_during_writeback = strverscmp(system.release, "6.16") < 0;
-  // These releases have fixed uses after free in that transport.
-  const auto is_at_least = [&](const char* release) {
-    return strverscmp(system.release, release) >= 0;
-  };
-  state.features.supports_ring_transport &=
-      is_at_least("7.1.4") || (is_at_least("6.18.39") && !is_at_least("6.19"));
   return state.features;
 }
 

@@ -9,8 +9,7 @@ namespace epochfs::fuse {
 struct KernelFeatures {
   bool supports_size_raise = false;  // KernelSession::RaiseSize has its effect.
   bool supports_passthrough = false;
-  bool supports_visible_mappings = false;  // MAP_SHARED of a direct_io file without passthrough.
-  bool supports_ring_transport = false;    // It offers FUSE over io_uring, without known crashes.
+  bool supports_visible_mappings = false;     // MAP_SHARED of a direct_io file without passthrough.
   bool drops_pages_during_writeback = false;  // It writes back copies.
   IoUringBehavior io_uring;                   // The default if this process may not use io_uring.
 };

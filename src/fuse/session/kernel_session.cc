@@ -134,11 +134,6 @@ Status KernelSession::Mount(const std::string& mount_point, const std::vector<st
       result != 0) {
     return MakeSystemError(-result, "fuse_session_custom_io");
   }
-  if ((features.extended_flags & kOverIoUring) == 0) return {};
-  if (const Status status = dispatcher_.CreateRings(descriptor, mount_point, root_); !status) {
-    LOG(kWarning, "requests use /dev/fuse instead of io_uring: {}", status.error().message);
-    features_.extended_flags &= ~kOverIoUring;
-  }
   return {};
 }
 
@@ -158,11 +153,7 @@ ssize_t KernelSession::WriteMessage(int descriptor, iovec* parts, int part_count
     self.dispatcher_.RecordReply(header.unique);
     const auto patch = std::exchange(self.patch_next_reply_, {});
     if (patch != nullptr && part_count == 2) patch(parts[1]);
-    std::optional<BytesList> data = std::exchange(self.threaded_reply_data_, {});
-    RingReader* const rings = self.dispatcher_.rings();
-    if (rings != nullptr && rings->TrySendReply({parts, parts + part_count}, data.has_value()))
-      return header.len;
-    if (data) {
+    if (auto data = std::exchange(self.threaded_reply_data_, {})) {
       self.QueueReply({parts, parts + part_count}, *std::move(data));
       return header.len;
     }

@@ -26,7 +26,6 @@ inline constexpr uint64_t kDirectIoAllowMmap = uint64_t{1} << 36;
 // FUSE_PASSTHROUGH of Linux 6.9.
 inline constexpr uint64_t kPassthrough = uint64_t{1} << 37;
 // FUSE_OVER_IO_URING of Linux 6.14.
-inline constexpr uint64_t kOverIoUring = uint64_t{1} << 41;
 
 struct SessionDeleter {
   void operator()(fuse_session* session) const;
@@ -58,7 +57,6 @@ class KernelSession {
   KernelSession(RequestDispatcher& dispatcher, MountState& mount)
       : dispatcher_(dispatcher), mount_(mount) {}
   KernelSession(const KernelSession&) = delete;
-  ~KernelSession() { dispatcher_.DestroyRings(); }
 
   // `options` are libfuse's mount options, such as "ro".
   Status Mount(const std::string& mount_point, const std::vector<std::string>& options,
@@ -77,9 +75,7 @@ class KernelSession {
   // Lets another thread write the next reply, which then counts as delivered. `data` is empty, or
   // owns the last parts of that reply.
   void AllowThreadedNextReply(BytesList data) { threaded_reply_data_ = std::move(data); }
-  bool ShouldThreadReplies() const {
-    return dispatcher_.rings() != nullptr || reply_writers_.is_busy();
-  }
+  bool ShouldThreadReplies() const { return reply_writers_.is_busy(); }
   ReplyWriters& reply_writers() { return reply_writers_; }
   // Does not block. Returns false if the kernel has no such inode.
   bool InvalidateAttributes(KernelNode node) const;

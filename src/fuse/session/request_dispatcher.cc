@@ -72,7 +72,6 @@ Task<Status> RequestDispatcher::ServeRequests(fuse_session* session, KernelNode 
   session_ = session;
   reader_.emplace(runtime_, fuse_session_fd(session_), root, responder_);
   const absl::Cleanup stop_watching = [this] { reader_->StopWatching(); };
-  if (rings_) rings_->Attach(*reader_);
   while (true) {
     if (queue_.empty()) {
       co_await reader_->WaitForRequests();
@@ -106,35 +105,17 @@ Bytes RequestDispatcher::ShareRequestData(std::string_view data) const {
 }
 
 Task<> RequestDispatcher::StopReceiverThreads() {
-  if (rings_) co_await rings_->StopBlockingCalls();
   if (reader_) co_await reader_->StopThreads();
 }
 
-bool RequestDispatcher::HasUnreadRequests() {
-  return (rings_ && rings_->MayHaveRequests()) || (reader_ && reader_->HasUnreadRequests());
-}
+bool RequestDispatcher::HasUnreadRequests() { return reader_ && reader_->HasUnreadRequests(); }
 
 Task<> RequestDispatcher::WaitForQueuedReleases() {
-  if (!reader_ || (!rings_ && !reader_->HasUnreadRequests())) co_return;
+  if (!HasUnreadRequests()) co_return;
   const auto routed = std::make_shared<Event>();
-  QueueBarrier([routed] { routed->Set(); });
+  routed_markers_[++last_marker_id_] = routed;
+  reader_->AddMarker(MakeRequest(kMarkerOpcode, last_marker_id_));
   co_await RunUntil(routed->Wait(), runtime_.Sleep(kBarrierTimeout));
-}
-
-Status RequestDispatcher::CreateRings(int device, const std::string& mount_point, KernelNode root) {
-  auto rings = std::make_unique<RingReader>(runtime_, device, mount_point, root, *responder_);
-  RETURN_IF_ERROR(rings->CreateRings());
-  rings_ = std::move(rings);
-  return {};
-}
-
-void RequestDispatcher::QueueBarrier(std::function<void()> handler) {
-  const uint64_t marker_id = ++last_marker_id_;
-  marker_handlers_[marker_id] = std::move(handler);
-  const std::shared_ptr<void> marker(nullptr, [this, marker_id](void*) {
-    reader_->AddMarker(MakeRequest(kMarkerOpcode, marker_id));
-  });
-  if (rings_) rings_->HoldUntilDrained(marker);
 }
 
 Status RequestDispatcher::ReceiveRequests() {
@@ -153,11 +134,7 @@ Status RequestDispatcher::ReceiveRequests() {
 void RequestDispatcher::RouteRequest(Bytes message, TimePoint now) {
   const auto header = ReadStruct<fuse_in_header>(message, /*offset=*/0);
   if (header.opcode == kMarkerOpcode) {
-    if (const auto handler = marker_handlers_.extract(header.unique)) handler.mapped()();
-    return;
-  }
-  if (rings_ && !rings_->TryAdmitRequest(message.view())) {
-    QueueBarrier([this, message, now] { RouteRequest(message, now); });
+    if (const auto routed = routed_markers_.extract(header.unique)) routed.mapped()->Set();
     return;
   }
   if (header.opcode == FUSE_INTERRUPT) {
@@ -186,8 +163,6 @@ void RequestDispatcher::StartRequest(Bytes message) {
     static_cast<fuse_in_header*>(buffer.mem)->opcode = FUSE_CREATE;
   starting_message_ = std::move(message);
   fuse_session_process_buf(session_, &buffer);
-  if (rings_ && ReadStruct<fuse_in_header>(starting_message_, /*offset=*/0).opcode == FUSE_INIT)
-    rings_->StartServing();
   starting_message_ = {};
 }
 

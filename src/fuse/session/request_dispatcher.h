@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
 #include <functional>
 
 #include "base/generational_map.h"
@@ -7,7 +9,6 @@
 #include "base/result.h"
 #include "fuse/session/device_reader.h"
 #include "fuse/session/request_queue.h"
-#include "fuse/session/ring_reader.h"
 #include "runtime/system_runtime.h"
 
 struct fuse_session;
@@ -39,13 +40,6 @@ class RequestDispatcher {
   // task may outlive this object.
   Task<> WaitForQueuedReleases();
 
-  // Makes the connection use io_uring. Call before ServeRequests. The reply to FUSE_INIT must then
-  // have kOverIoUring.
-  Status CreateRings(int device, const std::string& mount_point, KernelNode root);
-  // Call before the device is closed.
-  void DestroyRings() { rings_.reset(); }
-  // Null unless the connection uses io_uring.
-  RingReader* rings() const { return rings_.get(); }
   // Reads the kernel's queue. Call only during ServeRequests, and not from one of its handlers.
   Status ReceiveRequests();
   void RecordReply(uint64_t request_id);
@@ -56,8 +50,6 @@ class RequestDispatcher {
   Duration queue_delay() const { return queue_delay_; }
 
  private:
-  // Runs `handler` once the requests that the kernel has queued by now are routed.
-  void QueueBarrier(std::function<void()> handler);
   void RouteRequest(Bytes message, TimePoint now);
   void StartRequest(Bytes message);
   pid_t GetProcessId(pid_t thread_id);
@@ -68,9 +60,8 @@ class RequestDispatcher {
   std::function<void(bool)> batch_handler_;
   fuse_session* session_ = nullptr;
   std::optional<DeviceReader> reader_;
-  std::unique_ptr<RingReader> rings_;
   uint64_t last_marker_id_ = 0;
-  absl::flat_hash_map<uint64_t, std::function<void()>> marker_handlers_;  // By request id.
+  absl::flat_hash_map<uint64_t, std::shared_ptr<Event>> routed_markers_;  // By request id.
   RequestQueue queue_;
   Condition flow_became_ready_;
   Bytes starting_message_;

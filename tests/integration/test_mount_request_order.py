@@ -1,7 +1,4 @@
-"""The cases in which FUSE over io_uring differs from /dev/fuse. They run on the chosen transport.
-
-With fuse.enable_uring=Y, EPOCHFS_FUSE_IO_URING=1 selects io_uring for the mounts of any test.
-"""
+"""Locks beside requests that wait in the kernel's queue, or come from different CPUs."""
 
 import fcntl
 import os
