@@ -33,7 +33,7 @@ before each use of the entry, so the parent's getattr waits for the first of the
 | Event | Detail |
 | --- | --- |
 | A lookup shows the same inode | The usual case, since a revoked `COMPLETE` covers all names |
-| Every recipient has stored the reply, and 50 ms have passed | A thread has stored it once it sends another request, sleeps, or has used 2 ms of CPU time. The clock is the coarse one, which never leads `jiffies` |
+| Every recipient has stored the reply, and its timeout of 200 ms has passed | A thread has stored it once it sends another request, sleeps, or has used 2 ms of CPU time. The clock is the coarse one, which never leads `jiffies` |
 | This mount's own `rmdir` or rename has been applied | A rename moves the entry with its timeout, so its record is copied to the target |
 
 The wait needs no lock, so it cannot deadlock with a lock holder. A first lookup has no timeout, because its thread can block before it stores the reply.
@@ -72,3 +72,8 @@ to a receiver thread, which stays for 1 ms. One run each, on a loaded machine an
 | Getattrs in their handler | 13.5 | 7.6 |
 | Lookups in their handler | 16.7 | 11.5 |
 | Paths read by a worker | 5.8 | 1.6 |
+
+### The length of the timeouts
+
+A saturated task lasts about 250 ms, so entries of 50 ms expired several times in each. With 200 ms a file takes 16.2 lookups instead of 18.2, and 67 requests.
+Each of those two was a handler's. The price is the wait after a remote rename. Attributes stay at 50 ms, because that bounds the error if the watchdog fails.

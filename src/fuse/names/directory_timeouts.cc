@@ -71,7 +71,7 @@ Duration DirectoryTimeouts::GrantEntryTimeout(CallingThread& request, const Loca
   entry->recipients.push_back({{.thread = request.shared_thread()}, runtime_.GetTime()});
   table_.LimitDirectory(parent, entry->grant_expiry);
   StartSweepTimer();
-  return kTimeout;
+  return kEntryTimeout;
 }
 
 Duration DirectoryTimeouts::GrantAttributeTimeout(CallingThread& request, KernelNode node,
@@ -286,7 +286,7 @@ void DirectoryTimeouts::PollThreads(Entry& entry) {
     return recipient.reply.CheckApplied(inspector_);
   };
   if (std::erase_if(entry.recipients, has_stored_reply) > 0)
-    entry.expiry = inspector_.ReadClock() + kTimeout;
+    entry.expiry = inspector_.ReadClock() + kEntryTimeout;
   if (entry.removal && MayBeCached(entry, inspector_.ReadJiffyClock()) &&
       entry.removal->CheckApplied(inspector_)) {
     entry.recipients.clear();

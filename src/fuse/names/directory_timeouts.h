@@ -27,8 +27,10 @@ namespace epochfs::fuse {
 // Passes the client's invalidations on to the ReplyTable.
 class DirectoryTimeouts final : public ExportObserver {
  public:
-  // Of each entry and attribute reply that has one. 0 makes the kernel cache nothing.
+  // Of attributes. 0 makes the kernel cache nothing.
   static constexpr Duration kTimeout = 50ms;
+  // No answer depends on this one, which bounds the wait for an outdated entry.
+  static constexpr Duration kEntryTimeout = 4 * kTimeout;
 
   using Location = DirectoryNodes::Location;
   struct Hooks {

@@ -14,6 +14,7 @@ namespace {
 using enum ThreadState;
 
 constexpr Duration kTimeout = DirectoryTimeouts::kTimeout;
+constexpr Duration kEntryTimeout = DirectoryTimeouts::kEntryTimeout;
 constexpr pid_t kWalker = 1;
 constexpr pid_t kChanger = 2;
 
@@ -155,18 +156,18 @@ TEST_F(DirectoryTimeoutsTest, WatchdogInvalidatesTheAttributesOfAStoppedMount) {
 }
 
 TEST_F(DirectoryTimeoutsTest, WalkWaitsForAWholeTimeoutAfterADelayedThreadStoresAnOutdatedEntry) {
-  ASSERT_EQ(ReplyToLookup(), kTimeout);
+  ASSERT_EQ(ReplyToLookup(), kEntryTimeout);
   ASSERT_OK(simulator_.Run(RenamePath(other_, "/parent/child", "/sibling/moved")));
   EXPECT_FALSE(RunWalk(parent_, 20s));
   GetThread(kWalker).state = kSleeping;
-  simulator_.RunFor(kTimeout - 1ms);
+  simulator_.RunFor(kEntryTimeout - 1ms);
   EXPECT_FALSE(is_walk_answered_);
   simulator_.RunFor(10ms);
   EXPECT_TRUE(is_walk_answered_);
 }
 
 TEST_F(DirectoryTimeoutsTest, ThreadInUninterruptibleSleepMayNotHaveStoredItsEntry) {
-  ASSERT_EQ(ReplyToLookup(), kTimeout);
+  ASSERT_EQ(ReplyToLookup(), kEntryTimeout);
   GetThread(kWalker).state = kUninterruptible;
   ASSERT_OK(simulator_.Run(RenamePath(other_, "/parent/child", "/sibling/moved")));
   EXPECT_FALSE(RunWalk(parent_, 500ms));
@@ -175,7 +176,7 @@ TEST_F(DirectoryTimeoutsTest, ThreadInUninterruptibleSleepMayNotHaveStoredItsEnt
 }
 
 TEST_F(DirectoryTimeoutsTest, RevokedEntryThatIsUnchangedDelaysNoWalk) {
-  ASSERT_EQ(ReplyToLookup(), kTimeout);
+  ASSERT_EQ(ReplyToLookup(), kEntryTimeout);
   AddDirectory("/parent/other");
   const auto get_row_expiry = [&] {
     return timeouts_.GetRowExpiry(client_.ExportAttributes(parent_.inode()).value());
@@ -186,18 +187,18 @@ TEST_F(DirectoryTimeoutsTest, RevokedEntryThatIsUnchangedDelaysNoWalk) {
 }
 
 TEST_F(DirectoryTimeoutsTest, EvictionEndsAttributesAndMakesWalksCheckTheEntries) {
-  ASSERT_EQ(ReplyToLookup(), kTimeout);
+  ASSERT_EQ(ReplyToLookup(), kEntryTimeout);
   CacheAttributes();
   client_.SetExportObserver(nullptr);  // An evicted client gets no revocation.
   ASSERT_OK(simulator_.Run(RenamePath(other_, "/parent/child", "/sibling/moved")));
   ASSERT_EQ(invalidated_node_ids_.size(), 0U);
   timeouts_.RecordEviction();
   EXPECT_EQ(invalidated_node_ids_, std::vector{parent_.id});
-  EXPECT_FALSE(RunWalk(parent_, kTimeout - 1ms));
+  EXPECT_FALSE(RunWalk(parent_, kEntryTimeout - 1ms));
 }
 
 TEST_F(DirectoryTimeoutsTest, OwnRenameDelaysWalksOnlyUntilTheKernelHasMovedTheEntry) {
-  ASSERT_EQ(ReplyToLookup(), kTimeout);
+  ASSERT_EQ(ReplyToLookup(), kEntryTimeout);
   RenameLocally(sibling_, "/sibling/moved");
   EXPECT_FALSE(RunWalk(parent_, 1s));
   GetThread(kChanger).state = kSleeping;
@@ -207,14 +208,14 @@ TEST_F(DirectoryTimeoutsTest, OwnRenameDelaysWalksOnlyUntilTheKernelHasMovedTheE
 }
 
 TEST_F(DirectoryTimeoutsTest, EntryKeepsItsTimeoutAfterAnOwnRename) {
-  ASSERT_EQ(ReplyToLookup(), kTimeout);
+  ASSERT_EQ(ReplyToLookup(), kEntryTimeout);
   RenameLocally(sibling_, "/sibling/moved");
   ASSERT_OK(simulator_.Run(RenamePath(other_, "/sibling/moved", "/last")));
   EXPECT_FALSE(RunWalk(sibling_, 1s));
 }
 
 TEST_F(DirectoryTimeoutsTest, FindsTheCachedSourceOnlyForTheTargetOfARename) {
-  ASSERT_EQ(ReplyToLookup(), kTimeout);
+  ASSERT_EQ(ReplyToLookup(), kEntryTimeout);
   EXPECT_TRUE(FindSources("b", /*has_found_file=*/false).empty());
   const auto sources = FindSources("target", /*has_found_file=*/false);
   ASSERT_EQ(sources.size(), 1U);
