@@ -107,8 +107,9 @@ MapFollower::Subscription MapFollower::Subscribe(Observer observer) {
 }
 
 void MapFollower::SetSuspended(bool is_suspended) {
-  is_suspended_ = is_suspended;
-  resumed_.NotifyAll();
+  // The pending poll would not repeat the partial responses that were discarded.
+  if (std::exchange(is_suspended_, is_suspended) && !long_poll_.empty())
+    StartLongPoll(poll_source_);
 }
 
 std::vector<Address> MapFollower::ListPollSources() const {
@@ -142,9 +143,12 @@ Task<Result<pb::MapUpdate>> MapFollower::RequestUpdate(Address source, Duration 
         options_.get_activity ? options_.get_activity() : pb::ClientActivity();
   }
   const bool is_first_snapshot = epoch() == Epoch{} && options_.source == MapSource::kRelays;
-  auto update = co_await rpc_.Call(
-      kWatchMap, source, request,
-      {.timeout = is_first_snapshot ? kFirstReplyTimeout : max_wait + kReplyTimeout});
+  CallOptions options{.timeout = is_first_snapshot ? kFirstReplyTimeout : max_wait + kReplyTimeout};
+  if (options_.source == MapSource::kRelays && !is_first_snapshot && max_wait > 0s) {
+    request.set_accepts_partial_responses(true);
+    options.on_partial_response = std::bind_front(&MapFollower::ApplyPartialResponse, this);
+  }
+  auto update = co_await rpc_.Call(kWatchMap, source, request, std::move(options));
   if (update) {
     map_service_fetch_time_.reset();
   } else {
@@ -155,6 +159,17 @@ Task<Result<pb::MapUpdate>> MapFollower::RequestUpdate(Address source, Duration 
     HandleRelayFailure();
   }
   co_return update;
+}
+
+// After a discarded update, the later ones of its poll follow a gap. The next poll fills that.
+void MapFollower::ApplyPartialResponse(const Bytes& message) {
+  pb::MapUpdate update;
+  if (!update.ParseFromArray(message.data(), static_cast<int>(message.size()))) {
+    LOG(kError, "ignoring a malformed map update of {} bytes", message.size());
+    return;
+  }
+  map_service_fetch_time_.reset();
+  Apply(update);
 }
 
 void MapFollower::HandleRelayFailure() {
@@ -189,7 +204,7 @@ Task<> MapFollower::RunLongPoll() {
   Backoff backoff(runtime(), 2ms, kMaxRetryDelay);
   bool is_activity_requested = false;
   while (true) {
-    while (is_suspended_) co_await resumed_.Wait();
+    if (is_suspended_) co_await std::suspend_always();  // SetSuspended restarts the task.
     const Epoch known_epoch = epoch();
     const Result<pb::MapUpdate> update =
         co_await RequestUpdate(poll_source_, poll_duration, is_activity_requested);

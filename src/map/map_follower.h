@@ -80,6 +80,7 @@ class MapFollower {
   Address ChooseNextSource(const std::vector<Address>& sources);
   Task<Result<pb::MapUpdate>> RequestUpdate(Address source, Duration max_wait,
                                             bool should_send_activity = false);
+  void ApplyPartialResponse(const Bytes& message);
   void StartLongPoll(Address source);
   void HandleRelayFailure();
   // Asks one of a few storage nodes, unless it has done so recently.
@@ -109,7 +110,6 @@ class MapFollower {
   bool is_suspended_ = false;
   bool has_logged_key_mismatch_ = false;
   Condition fetch_needed_;
-  Condition resumed_;
   TaskScope long_poll_;
   TaskScope fetches_;
   TaskScope election_watches_;

@@ -11,6 +11,8 @@ constexpr size_t kMaxActivitySize = 128 * kKiB;
 constexpr Duration kActivityTimeout = 500ms;
 // An answer that misses the timeout serves the requests within this time.
 constexpr Duration kActivityLifetime = 5s;
+// Bounds what one poll adds to the connection of a client that does not read it.
+constexpr size_t kMaxPartialResponseBytes = 16 * kKiB;
 
 }  // namespace
 
@@ -43,12 +45,21 @@ Task<Result<pb::MapUpdate>> MapRelay::WatchMap(const CallContext& context,
   }
   if (context.instance_id != InstanceId{}) RecordWatcher(context, request);
   const absl::Cleanup end_poll = [&] { RecordEndOfPoll(context); };
-  const Epoch known_epoch{request.known_epoch()};
+  Epoch known_epoch{request.known_epoch()};
   const TimePoint deadline =
       runtime_.GetTime() + std::min<Duration>(request.max_wait_ms() * 1ms, kMaxWatchDuration);
+  size_t sent_bytes = 0;
   while (history_.epoch() <= known_epoch && runtime_.GetTime() < deadline &&
          !IsActivityRequested(context.instance_id)) {
     co_await runtime_.WaitUntil(history_.epoch_advanced(), deadline);
+    // A partial response saves the next request and its TCP acknowledgement.
+    if (request.accepts_partial_responses() && !context.is_cancelled &&
+        history_.epoch() > known_epoch && sent_bytes < kMaxPartialResponseBytes) {
+      const std::string message = history_.BuildUpdate(known_epoch).SerializeAsString();
+      context.send_partial_response(message);
+      sent_bytes += message.size();
+      known_epoch = history_.epoch();
+    }
   }
   pb::MapUpdate update = history_.BuildUpdate(known_epoch);
   update.set_is_activity_requested(IsActivityRequested(context.instance_id));

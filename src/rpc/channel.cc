@@ -2,13 +2,12 @@
 
 #include "base/checksum.h"
 #include "base/metrics.h"
+#include "rpc/rpc_client.h"
 
 namespace epochfs {
 namespace {
 
 constexpr Duration kProbeTimeout = 5s;
-// A busy client of 600 nodes calls each twice a minute, and a new connection costs two round trips.
-constexpr Duration kIdleTimeout = 4min;
 constexpr size_t kMaxBatchSize = 1 * kMiB;
 
 const Gauge kChannelCount("epochfs_rpc_outgoing_connections", "Open connections to servers.");
@@ -112,10 +111,15 @@ Task<Status> Channel::ConnectAndReceive() {
     CO_ASSIGN_OR_RETURN(Frame frame, co_await reader.ReadFrame());
     ++received_frame_count_;
     probe_.Cancel();
-    if (frame.header.type != FrameType::kResponse) continue;
-    if (const auto entry = calls_.find(frame.header.call_id); entry != calls_.end()) {
-      entry->second->Complete(std::move(frame));
+    const auto entry = calls_.find(frame.header.call_id);
+    if (entry == calls_.end()) continue;
+    Call& call = *entry->second;
+    if (frame.header.type == FrameType::kResponse) {
+      call.Complete(std::move(frame));
       calls_.erase(entry);
+    } else if (frame.header.type == FrameType::kPartialResponse && call.partial_responses) {
+      call.partial_responses->push_back(std::move(frame.message));
+      call.completed.NotifyAll();
     }
   }
 }
@@ -184,7 +188,7 @@ Task<> Channel::WaitUntilReplaceable(uint64_t call_id) {
 
 void Channel::CloseIfIdle() {
   const TimePoint now = runtime_.GetTime();
-  const TimePoint deadline = (has_calls() ? now : last_call_time_) + kIdleTimeout;
+  const TimePoint deadline = (has_calls() ? now : last_call_time_) + kIdleConnectionTimeout;
   if (deadline <= now) {
     Close({ErrorCode::kUnavailable, "the connection is idle"});
   } else {

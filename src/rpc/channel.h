@@ -31,9 +31,10 @@ class Channel {
     // Implements CallOptions::should_retain_connection. Call it before the first suspension.
     void RetainConnection();
 
-    // Notified when `response` is set.
+    // Notified when `response` is set, or a partial response is added.
     Condition completed;
     std::optional<Result<Frame>> response;
+    std::optional<std::vector<Bytes>> partial_responses;  // They are dropped unless it is set.
 
    private:
     friend class Channel;

@@ -27,9 +27,10 @@ enum class FrameType : uint8_t {
   kHandshake = 1,  // See handshake.h.
   kIdentity,       // The message is the ticket of `instance_id`. Precedes its first request.
   kRequest,
-  kResponse,  // If `error_code` is set, the message is the error's text.
-  kPing,      // The server answers with the same frame.
-  kCancel,    // The caller no longer waits for the response to `call_id`.
+  kResponse,         // If `error_code` is set, the message is the error's text.
+  kPing,             // The server answers with the same frame.
+  kCancel,           // The caller no longer waits for the response to `call_id`.
+  kPartialResponse,  // Precedes the response. Sent only if the request's message has asked for it.
 };
 
 // Asks the server to poll; see runtime/busy_poll_policy.h. Servers before 0.3.0 ignore it.

@@ -31,6 +31,19 @@ Task<bool> WaitWhileResponsive(Runtime& runtime, Channel& channel, Channel::Call
   }
 }
 
+// Returns whether `call` completed before the timeout.
+Task<bool> ReceivePartialResponses(Runtime& runtime, Channel::Call& call,
+                                   const CallOptions& options) {
+  const TimePoint deadline = runtime.GetDeadline(options.timeout);
+  call.partial_responses.emplace();
+  while (!call.response && runtime.GetTime() < deadline) {
+    co_await runtime.WaitUntil(call.completed, deadline);
+    for (const Bytes& message : std::exchange(*call.partial_responses, {}))
+      options.on_partial_response(message);
+  }
+  co_return call.response.has_value();
+}
+
 }  // namespace
 
 class ConnectionPool::Impl {
@@ -116,7 +129,8 @@ Task<Status> ConnectionPool::Call(const Identity& identity, const MethodInfo& me
                      std::move(options.payload), options.payload_crc);
   if (options.should_retain_connection) call.RetainConnection();
   Task<bool> wait =
-      options.should_wait_while_responsive
+      options.on_partial_response ? ReceivePartialResponses(runtime(), call, options)
+      : options.should_wait_while_responsive
           ? WaitWhileResponsive(runtime(), *channel, call, options.timeout)
           : runtime().WaitUntil(call.completed, runtime().GetDeadline(options.timeout));
   if (options.lane == Lane::kData) {

@@ -1,9 +1,10 @@
 // The calling side of RPC. There are only requests and responses: a server notifies a client by
-// answering a long poll.
+// answering a long poll, or by sending partial responses to it.
 #pragma once
 
 #include <google/protobuf/message_lite.h>
 
+#include <functional>
 #include <memory>
 
 #include "base/bytes.h"
@@ -20,6 +21,8 @@ enum class Lane : uint8_t { kControl, kData };
 inline constexpr size_t kLaneCount = 2;
 // Beyond this count, a new connection replaces the least recently used idle one.
 inline constexpr size_t kMaxConnectionCountPerLane = 2048;
+// A busy client of 600 nodes calls each twice a minute, and a new connection costs two round trips.
+inline constexpr Duration kIdleConnectionTimeout = 4min;
 
 struct CallOptions {
   Duration timeout = 5s;  // Includes connecting.
@@ -33,6 +36,9 @@ struct CallOptions {
   // While this call is pending, a connection that misses a probe stays open until a new one is
   // established or refused. If only responses are delayed, it still delivers requests.
   bool should_retain_connection = false;
+  // Gets the message of each partial response, in order and in the caller's task. It excludes
+  // should_wait_while_responsive.
+  std::function<void(const Bytes&)> on_partial_response;
 };
 
 // A lazy, bounded pool of authenticated connections, shared by all instances on one event loop.

@@ -343,6 +343,9 @@ class RpcServer::Impl {
                         .is_latency_bound = request.header.error_code == kLatencyBoundMark,
                         .key = &peer->key,
                         .peer_host = peer->host};
+    context.send_partial_response = [&peer, &header](std::string_view message) {
+      peer->SendFrame({.type = FrameType::kPartialResponse, .call_id = header.call_id}, message);
+    };
     peer->running_calls[header.call_id] = &context;
     const absl::Cleanup end_call = [&] { peer->running_calls.erase(header.call_id); };
     const Result<std::string> response = co_await ExecuteRequest(*peer, request, context);

@@ -33,6 +33,8 @@ struct CallContext {
   bool is_latency_bound = false;     // See runtime/busy_poll_policy.h.
   const KeyIdentity* key = nullptr;  // RpcServer always sets it.
   std::string_view peer_host;        // The source address of the connection, without its port.
+  // RpcServer always sets it. The handler bounds these messages, which a connection buffers.
+  std::function<void(std::string_view message)> send_partial_response;
 };
 
 // Requests are read ahead of their execution and queued, unless their method is urgent. The queue

@@ -8,6 +8,7 @@
 #include "base/ids.h"
 #include "base/units.h"
 #include "map/replica_group.h"
+#include "rpc/rpc_client.h"
 
 namespace epochfs {
 
@@ -66,8 +67,10 @@ class RetryBudget {
 
 // An instance's recent requests to one storage node.
 struct NodeActivity {
-  // Whether a request needs no handshake. An idle connection stays open for longer than this.
-  bool IsConnected(TimePoint now) const { return now < response_time + 50s; }
+  // Whether a request needs no handshake. The idle timeout counts from the start of a request.
+  bool IsConnected(TimePoint now) const {
+    return now < response_time + (kIdleConnectionTimeout - 10s);
+  }
 
   TimePoint response_time = TimePoint::min();
   TimePoint bulk_append_time = TimePoint::min();  // Its last known sync of a large record.

@@ -65,6 +65,7 @@ class TcpConnection final : public Connection {
 
   // Returns the errno value, or 0.
   Task<int> Connect() {
+    SetOption(socket_, IPPROTO_TCP, TCP_QUICKACK, 0);  // The first write completes the handshake.
     if (connect(socket_.get(), peer_.data(), peer_.size) != 0 && errno != EINPROGRESS) {
       co_return errno;
     }
@@ -182,6 +183,8 @@ class TcpNetwork final : public Network {
         getsockname(socket.get(), endpoint.data(), &endpoint.size) != 0) {
       return MakeNetworkError(errno, "listen at", address);
     }
+    // Accepted sockets inherit it, so their first response acknowledges the first request.
+    SetOption(socket, IPPROTO_TCP, TCP_QUICKACK, 0);
     return std::make_unique<TcpListener>(poller_, std::move(socket), endpoint);
   }
 

@@ -36,6 +36,45 @@ TEST_F(MapFollowerTest, SuspendedFollowerGetsNoMapUntilItResumes) {
   EXPECT_OK(simulator.Run(client->follower->WaitForEpoch(epoch, 10ms)));
 }
 
+TEST_F(MapFollowerTest, ResumedFollowerGetsTheEpochsThatItsPendingPollDelivered) {
+  const auto client = StartClient();
+  simulator.RunFor(1s);
+  client->follower->SetSuspended(true);
+  SetDataQuota(kGiB);
+  simulator.RunFor(10ms);
+  client->follower->SetSuspended(false);
+  const Epoch epoch = SetDataQuota(2 * kGiB);
+  simulator.RunFor(5ms);
+  EXPECT_GE(client->follower->epoch(), epoch);
+}
+
+TEST_F(MapFollowerTest, OnePollCarriesManyEpochsAndAPausedClientCatchesUp) {
+  SimulatedProcess& process = simulator.AddProcess("client");
+  const MapFollower* follower = nullptr;
+  process.Start([&](Runtime& runtime) -> Task<> {
+    ConnectionPool pool(runtime, MapServiceFixture::GetKeyring(Role::kClient));
+    const MapFollower local_follower(
+        RpcClient(pool), {.source = MapSource::kRelays, .source_addresses = {"m1:7000"}});
+    follower = &local_follower;
+    co_await std::suspend_always();
+  });
+  simulator.RunFor(1s);
+  const uint64_t initial_write_count = simulator.network().GetWriteCount(process);
+  for (uint64_t index = 0; index < 100; ++index) {
+    const Epoch epoch = SetDataQuota(kGiB + index);
+    simulator.RunFor(300ms);
+    ASSERT_GE(follower->epoch(), epoch);
+  }
+  EXPECT_LE(simulator.network().GetWriteCount(process) - initial_write_count, 2U);
+
+  process.Pause();
+  for (uint64_t index = 0; index < 1500; ++index) SetDataQuota(2 * kGiB + index);
+  process.Resume();
+  simulator.RunFor(100ms);
+  EXPECT_EQ(follower->epoch(), map().epoch());
+  process.Crash();
+}
+
 TEST_F(MapFollowerTest, ClientsLeaveAKilledRelayAtOnce) {
   std::vector<std::unique_ptr<FakeClient>> clients(8);
   for (auto& client : clients) client = StartClient();
