@@ -3,9 +3,11 @@
 #include <absl/container/flat_hash_map.h>
 #include <fcntl.h>
 #include <sys/syscall.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <climits>
+#include <cstring>
 
 namespace epochfs::fuse {
 namespace {
@@ -82,18 +84,20 @@ BufferList ReadBufferList(CallerInspector& inspector, pid_t thread_id, const Sys
 std::vector<iocb> ReadAioRequests(CallerInspector& inspector, pid_t thread_id,
                                   const SystemCall& call) {
   constexpr uint64_t kMaxAioRequestCount = 65'536;  // The default of fs.aio-max-nr.
-  BufferList sources;
-  for (const uint64_t address : ReadWords(inspector, thread_id, call, call.arguments[2],
-                                          std::min(call.arguments[1], kMaxAioRequestCount))) {
-    sources.push_back({std::bit_cast<void*>(address), sizeof(iocb)});
-  }
-  std::vector<iocb> requests(sources.size());  // An unreadable one stays an empty read.
-  for (size_t index = 0; index < sources.size();) {
-    const auto chunk =
-        std::span(sources).subspan(index).first(std::min<size_t>(sources.size() - index, IOV_MAX));
-    const size_t size =
-        inspector.ReadMemory(thread_id, chunk, {&requests[index], chunk.size() * sizeof(iocb)});
-    index += std::max<size_t>(size / sizeof(iocb), 1);
+  std::vector<uint64_t> addresses = ReadWords(inspector, thread_id, call, call.arguments[2],
+                                              std::min(call.arguments[1], kMaxAioRequestCount));
+  std::ranges::sort(addresses);
+  std::vector<iocb> requests;
+  // A read costs far more than its bytes, so one covers each run without a whole page in between.
+  for (size_t begin = 0, end = 1; begin < addresses.size(); begin = end++) {
+    while (end < addresses.size() &&
+           std::cmp_less(addresses[end] - addresses[end - 1], getpagesize()))
+      ++end;
+    const std::vector<char> memory = inspector.ReadArray<char>(
+        thread_id, addresses[begin], addresses[end - 1] - addresses[begin] + sizeof(iocb));
+    for (size_t index = begin; index < end && !memory.empty(); ++index)
+      std::memcpy(&requests.emplace_back(), &memory[addresses[index] - addresses[begin]],
+                  sizeof(iocb));
   }
   return requests;
 }

@@ -25,7 +25,7 @@ std::optional<uint64_t> ReadCallOffset(CallerInspector& inspector, pid_t thread_
 // Returns none unless `call` is a read or a write. Reads memory only for a vector form.
 BufferList ReadBufferList(CallerInspector& inspector, pid_t thread_id, const SystemCall& call);
 
-// For a `call` of type kAio.
+// For a `call` of type kAio. The result is in no particular order.
 std::vector<iocb> ReadAioRequests(CallerInspector& inspector, pid_t thread_id,
                                   const SystemCall& call);
 // Returns the submissions in `queues` that may be the call of `transfer`.
