@@ -36,5 +36,6 @@ ln -s /proc/self/fd /guest/dev/fd
 
 ulimit -Hn 524288 # As under systemd.
 export PATH=/usr/sbin:/usr/bin LANG=C.UTF-8 HOME=/tmp TERM=dumb EPOCHFS_SMALL_CLUSTERS=1
+export EPOCHFS_BUSY_POLL=0 # Polling starves the other processes of an emulated CPU.
 exec /busybox switch_root /guest /bin/bash -c \
   "uname -sr; $(/busybox cat /command); echo \$? >/dev/ttyS1; busybox poweroff -f"

@@ -53,12 +53,13 @@ write_initramfs() {
 }
 
 [[ -d $kernel_directory ]] || unpack_kernel
-write_initramfs /usr/bin/python3 -m pytest --numprocesses="$(nproc)" --dist=loadfile \
+cpu_count=$(($(nproc) < 8 ? $(nproc) : 8))
+# With a cluster for each emulated CPU, etcd misses its timeouts.
+write_initramfs /usr/bin/python3 -m pytest --numprocesses="$(((cpu_count + 1) / 2))" --dist=loadfile \
   -p no:cacheprovider -o 'python_files=test_mount*.py' "$@"
 truncate --size=64G "$temporary_directory/disk"
 mkfs.ext4 -q -E lazy_journal_init "$temporary_directory/disk"
 
-cpu_count=$(($(nproc) < 8 ? $(nproc) : 8))
 export_options=local,security_model=none,multidevs=remap
 qemu-system-x86_64 -nodefaults -no-reboot -display none -nic none \
   -accel tcg,thread=multi -cpu Westmere -smp "$cpu_count" -m 8G \
