@@ -114,3 +114,8 @@ It found [one bug in the read table](hot-files.md#reads), and one that 0.2.0 has
 system that is mounted below a directory. If that link leads back to the directory, the `stat` got its cached times and link count. A path that passes a mount point now
 gets exact ones (`test_stat_through_a_link_on_a_submount_has_the_current_link_count`). A lookup without a following `GETATTR` would also show the crossing, at no cost, but
 not for a walk that starts in the submount, nor with cached entries. So the mount reads the caller's table of mount points.
+
+## ThreadSanitizer
+
+Its first run reported over a thousand races, all of those examined under an `absl::Mutex`: Debian's Abseil is not instrumented. `AdaptiveMutex` is that mutex, except in such a build. With it,
+184 tests of the tables, concurrent callers, renames, mappings and open files gave no report, nor did 23 over io_uring.

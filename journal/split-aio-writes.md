@@ -4,7 +4,7 @@
 a part of them and another client's append could land inside: a write of over 32 buffers, and appends of one batch with an equal first MiB.
 
 **Many buffers.** The kernel splits after 256 buffers, so any request of 256 bytes can be a first part. Inspecting each had taken 14 s for a batch of 1,024 appends,
-which is why 32 buffers were the limit. That inspection read each entry, its descriptor's state and its data separately. The batch is now read with one system call for 1,024 entries, and
+which is why 32 buffers were the limit. That inspection read each entry, its descriptor's state and its data separately. Neighboring entries are now read together, and
 nothing else is read unless one of its writes can be split at this size.
 
 **Equal first requests.** The kernel runs a batch in order, but no request tells the position.
@@ -19,5 +19,12 @@ nothing else is read unless one of its writes can be split at this size.
 The first three were rejected by reasoning.
 
 **Cost.** A batch of different appends with an equal first MiB used to succeed, and now gives `EOPNOTSUPP` without an effect. Each AIO write of 256 bytes or more needs a round trip to a worker.
+Writes of 4 KiB a second with fio's `libaio` engine on tmpfs, in alternating runs of 2 s on a loaded machine. The first row lacks other changes too:
+
+| Build | One write in a batch | 256 |
+| --- | --- | --- |
+| a3282f76, beside the next two rows | 3,685; 3,825; 4,623 and 3,894; 4,063; 5,002 | 4,398; 4,071; 4,256 and 4,204; 4,533; 4,930 |
+| One `process_vm_readv` with a range for each entry | 3,532; 3,326; 3,451 | 1,944; 1,989; 1,981 |
+| **One for each run of neighboring entries** | 3,934; 3,719; 2,824 | 2,929; 3,218; 3,210 |
 
 **Tests.** `AioBatchTest`, and two tests in `test_mount_large_writes.py` that failed before.
