@@ -11,6 +11,8 @@ share what 4,000 do not. So, with 4,000 mounts, 32 metadata servers and 600 stor
 4. What happens beyond that rate?
 5. After the changes that followed: what is the rate, and how long do calls stall when a storage host, a metadata host and then a failure domain are lost under load?
 6. With encryption, does the saturated rate last for 5 minutes, and have the stalls of `rmdir` ended?
+7. Does a fixed rate of 20,000 files/s hold from idle, with fewer packets per file and with more of the vCPUs in client hosts? Do storage hosts of 2 or of 3 vCPUs answer sooner?
+8. Do relays shorten the start of a burst, and what do 4,000 readers, program starts and followers of one file cost an unrelated client?
 
 An eighth of the size has twice predicted too little (`lab-size-mounts.md`, `uneven-machines.md`).
 

@@ -11,6 +11,10 @@ namespace {
 
 constexpr Duration kGrantPollInterval = 100ms;
 constexpr Duration kRetryInterval = kSessionLease;
+// Other clients' requests queue behind the answers, so one change has only this many checks in
+// flight. A check that takes longer than kMaxWindowDuration no longer counts.
+constexpr uint64_t kWindowCheckCount = 64;
+constexpr Duration kMaxWindowDuration = 20ms;
 
 // A shard does not know which mounts have a directory or a FIFO open.
 bool IsForAllMounts(const pb::Revocation& check) {
@@ -47,15 +51,16 @@ Task<Result<pb::EmptyResponse>> MountRefreshService::RefreshMounts(
   CO_ASSIGN_OR_RETURN(
       pb::EmptyResponse response,
       co_await executor_.ExecuteQuery<pb::EmptyResponse>(call, request.header(), body));
+  Semaphore window(kWindowCheckCount);
   TaskScope checks;
   if (IsForAllMounts(check)) {
     for (const auto& [instance_id, session] : executor_.session_table().sessions()) {
       if (session->grants.is_mount && instance_id != call.instance_id)
-        checks.Spawn(RefreshMount(session, check));
+        checks.Spawn(RefreshMount(session, check, window));
     }
   } else {
     for (const InstanceId mount_id : capabilities_.ListOtherMounts(call.instance_id, inode_id))
-      checks.Spawn(RefreshMount(executor_.session_table().FindSession(mount_id), check));
+      checks.Spawn(RefreshMount(executor_.session_table().FindSession(mount_id), check, window));
   }
   while (!co_await RunUntil(checks.Join(), runtime_.Sleep(kRetryInterval))) {
     // A deposed server gets no answers. It fails this transaction, so the client retries.
@@ -67,7 +72,9 @@ Task<Result<pb::EmptyResponse>> MountRefreshService::RefreshMounts(
   co_return response;
 }
 
-Task<> MountRefreshService::RefreshMount(SessionPointer session, pb::Revocation check) {
+Task<> MountRefreshService::RefreshMount(SessionPointer session, pb::Revocation check,
+                                         Semaphore& window) {
+  Semaphore::Permit permit = co_await window.Acquire();
   const GrantKey key{pb::CAPABILITY_OPEN, InodeId{check.inode()}};
   const auto age = session->kernel_check_ages.emplace(session->kernel_check_ages.end());
   const absl::Cleanup remove_age = [&] { session->kernel_check_ages.erase(age); };
@@ -87,7 +94,9 @@ Task<> MountRefreshService::RefreshMount(SessionPointer session, pb::Revocation 
           answered.Set();
       });
     }
-    co_await RunUntil(answered.Wait(), runtime_.Sleep(kGrantPollInterval));
+    co_await RunUntil(answered.Wait(),
+                      runtime_.Sleep(permit ? kMaxWindowDuration : kGrantPollInterval));
+    permit.reset();
   }
 }
 

@@ -20,7 +20,7 @@ class MountRefreshService {
                                                 const pb::RefreshMountsRequest& request);
   // Ends when the mount has answered `check`, or no longer has the file open. SessionMonitor evicts
   // one that does neither.
-  Task<> RefreshMount(SessionPointer session, pb::Revocation check);
+  Task<> RefreshMount(SessionPointer session, pb::Revocation check, Semaphore& window);
 
   Runtime& runtime_;
   InodeTable& inodes_;

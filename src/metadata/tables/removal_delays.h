@@ -33,7 +33,7 @@ class RemovalDelays {
   Status CheckNotDelayed(Transaction& transaction, InodeId partition) {
     const std::optional<Delay> delay = delays_.Find(partition);
     if (!delay || delay->end_time <= runtime_.GetTime()) return {};
-    return transaction.RetryAfter(WaitForEnd(delay->end_time - runtime_.GetTime()));
+    return transaction.RetryAfter(WaitForEnd(delay->end_time));
   }
 
  private:
@@ -42,13 +42,7 @@ class RemovalDelays {
     TimePoint end_time;
   };
 
-  Task<> WaitForEnd(Duration timeout) {
-    const auto wait_for_notification = [this]() -> Task<bool> {
-      co_await delay_ended_.Wait();
-      co_return true;
-    };
-    co_await runtime_.RunWithTimeout(wait_for_notification(), timeout);
-  }
+  Task<> WaitForEnd(TimePoint end_time) { co_await runtime_.WaitUntil(delay_ended_, end_time); }
 
   Runtime& runtime_;
   Condition delay_ended_;
