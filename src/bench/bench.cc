@@ -99,7 +99,7 @@ Task<> RunFirstPart(RunContext& context, const ClusterRoles& roles, BenchResult&
     result.consumers.push_back(co_await consumer.Finish(context.result.task_histories));
     ++context.step_item_count;
   }
-  co_await tree.Remove();
+  if (failures.abandoned_task_count == 0) co_await tree.Remove();
 }
 
 }  // namespace

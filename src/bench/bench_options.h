@@ -106,6 +106,8 @@ struct BenchOptions {
   double files_per_second = 0;  // The arrival rate of all parts together; 0 saturates.
   double warmup_seconds = 0;
   double ramp_seconds = 0;  // The start of the warm-up, in which the arrival rate rises linearly.
+  // If positive, the tasks that still run this long after the last arrival are abandoned.
+  double drain_timeout_seconds = 0;
   double interval_seconds = 0;  // If positive, each such part of `seconds` is also reported.
   bool should_alternate_epochs = false;  // Commits no epochs in the intervals 0, 2, 4 and so on.
   bool should_time_calls = false;        // Also reports the duration of each type of call.

@@ -42,6 +42,9 @@ Status ValidateOptions(const BenchOptions& options) {
   if (options.ramp_seconds > 0 && options.files_per_second == 0) {
     return reject("--ramp requires --rate");
   }
+  if (options.drain_timeout_seconds > 0 && options.files_per_second == 0) {
+    return reject("--drain-timeout requires --rate");
+  }
   if (options.should_alternate_epochs &&
       (options.interval_seconds == 0 || options.epochs_per_minute == 0)) {
     return reject("--alternate-epochs requires --interval and --epochs-per-minute");
@@ -140,6 +143,10 @@ void AddLoadOptions(Command command, BenchOptions& options) {
   command.AddOption("--seconds", &options.seconds, "The measured duration")
       .SetRange(0.01, kMaxSeconds);
   command.AddOption("--warmup", &options.warmup_seconds, "Unmeasured seconds before that")
+      .SetRange(0, kMaxSeconds);
+  command
+      .AddOption("--drain-timeout", &options.drain_timeout_seconds,
+                 "Seconds after the last arrival at which unfinished tasks fail the run")
       .SetRange(0, kMaxSeconds);
   command
       .AddOption("--ramp", &options.ramp_seconds,

@@ -53,6 +53,16 @@ def test_timed_calls_match_the_definition_of_the_main_job(tmp_path: Path) -> Non
     assert times == sorted(times)
 
 
+def test_drain_timeout_ends_an_overloaded_run_with_a_report(tmp_path: Path) -> None:
+    options = ["--rate", "1000000", "--seconds", "0.01", "--drain-timeout", "0.001", "--json"]
+    result = run_epochfs("bench", "--mounts", tmp_path, *options, check=False)
+    report = json.loads(result.stdout)
+    assert result.returncode == 1 and "is not sustainable" in result.stderr
+    assert (report["error_count"], report["verify_failure_count"]) == (0, 0)
+    assert report["abandoned_task_count"] > 0
+    assert report["abandoned_task_count"] + report["file_count"] // 8 == 1250
+
+
 def test_server_cpu_is_reported_per_file(shared_cluster: Cluster) -> None:
     pids = ",".join(str(node.pid) for node in shared_cluster.list_nodes())
     options = ["--rate", "80", "--seconds", "0.1", "--server-pids", pids]

@@ -11,6 +11,7 @@ from pathlib import Path
 from statistics import median
 
 from checker.history import JsonObject
+from harness import wait_until
 from scale.host import Host
 
 READ_SIZE = 128 * 1024
@@ -116,6 +117,7 @@ def run_shared_files(host: Host) -> None:
         owner_changes = host.start_thread(time_owner_changes, directory)
         time_phase("beside_chown", end_s + 2)
         host.report["directory_chown"] = owner_changes.result()
+        (directory / "finished").touch()
 
     if host.is_coordinator:
         directories = [host.mount() / host.run_name for _ in range(2)]
@@ -135,5 +137,6 @@ def run_shared_files(host: Host) -> None:
             for name, (start_s, time_mount) in phases.items():
                 host.sleep_until(start_s)
                 host.report[name] = describe_durations(list(executor.map(time_mount, paths)))
-    # The mounts keep their sessions until the owner has changed.
-    host.sleep_until(end_s + 5)
+        # The mounts keep their sessions until the owner has changed.
+        host.sleep_until(end_s + 2)
+        wait_until((paths[0] / "finished").exists, "the coordinator has finished")

@@ -17,14 +17,14 @@ namespace epochfs::bench {
 namespace {
 
 constexpr uint64_t kMaxMessageCountPerKind = 5;
-constexpr int kFormatVersion = 2;
+constexpr int kFormatVersion = 3;
 
 }  // namespace
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(PhaseResult, file_count, byte_count, seconds, server_cpu_seconds,
                                    latency)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Failures, error_count, no_space_count, verify_failure_count,
-                                   messages)
+                                   abandoned_task_count, messages)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(TaskHistory, started_count, failed_sequences)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(CallStatistics, total_seconds, latency)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(PartResult, client_count, write, read, intervals, failures,
@@ -50,6 +50,7 @@ void Failures::Merge(const Failures& other) {
   error_count += other.error_count;
   no_space_count += other.no_space_count;
   verify_failure_count += other.verify_failure_count;
+  abandoned_task_count += other.abandoned_task_count;
   messages.insert(messages.end(), other.messages.begin(), other.messages.end());
 }
 

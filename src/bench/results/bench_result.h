@@ -27,11 +27,12 @@ struct Failures {
   // wrong answer, and any other code a failed call.
   bool Check(const Status& status);
   void Merge(const Failures& other);
-  bool empty() const { return error_count + verify_failure_count == 0; }
+  bool empty() const { return error_count + verify_failure_count + abandoned_task_count == 0; }
 
   uint64_t error_count = 0;
   uint64_t no_space_count = 0;  // The errors that were ENOSPC.
   uint64_t verify_failure_count = 0;
+  uint64_t abandoned_task_count = 0;  // See BenchOptions::drain_timeout_seconds.
   std::vector<std::string> messages;  // The first few of each kind.
 };
 

@@ -163,6 +163,7 @@ std::string FormatJsonReport(const BenchOptions& options, const BenchResult& res
   report.update({{"error_count", failures.error_count},
                  {"no_space_count", failures.no_space_count},
                  {"verify_failure_count", failures.verify_failure_count},
+                 {"abandoned_task_count", failures.abandoned_task_count},
                  {"client_count", total.client_count},
                  {"epochs_per_minute", result.epochs_per_minute},
                  {"parameters", DescribeParameters(options)},

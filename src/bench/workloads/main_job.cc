@@ -125,7 +125,8 @@ class MainJob {
     const uint64_t sequence = history_.started_count++;  // Also the writer's client index.
     const uint64_t verifier_index =
         sequence + 1 + context_.runtime.GetRandom(std::max(backend.client_count() - 1, 1U));
-    PipelineTask task(options_, context_.seed, planner_.PlanTask({options_.part_index, sequence}));
+    PipelineTask task(options_, context_.seed, planner_.PlanTask({options_.part_index, sequence}),
+                      drain_end_time_);
 
     ++running_task_count_;
     Status status = co_await RunJob(
@@ -138,7 +139,9 @@ class MainJob {
     }
     --running_task_count_;
 
-    if (context_.result.failures.Check(status)) {
+    if (task.is_abandoned()) {
+      RecordAbandonedTask(task, arrival_time, status.error());
+    } else if (context_.result.failures.Check(status)) {
       context_.step_item_count += kFilesPerTask;
       RecordVerifiedTask(task, verification_start_time);
     }
@@ -209,6 +212,15 @@ class MainJob {
     CountFiles(task, result.intervals[index]);
   }
 
+  // Its latencies are lower bounds.
+  void RecordAbandonedTask(const PipelineTask& task, TimePoint arrival_time, const Error& error) {
+    PartResult& result = context_.result;
+    if (++result.failures.abandoned_task_count == 1)
+      result.failures.messages.push_back(error.message);
+    RecordWriteLatencies(task, result.write);
+    result.read.latency.Record(Clock::now() - arrival_time);
+  }
+
   Task<> MeasureServerCpu() {
     co_await RunUntil(SleepUntil(window_start_time_), tasks_finished_.Wait());
     const double start_cpu_seconds = context_.ReadServerCpuSeconds();
@@ -238,6 +250,10 @@ class MainJob {
     const PipelineTask task = std::move(retained_tasks_.front().task);
     retained_tasks_.pop_front();
     const uint64_t sequence = task.plan().id.sequence;
+    if (context_.result.failures.abandoned_task_count > 0) {
+      history_.failed_sequences.push_back(sequence);
+      co_return {};
+    }
     const Status status = co_await RunJob(
         sequence, [&](FileSystem& file_system) { return task.Delete(file_system); });
     if (!status || !task.is_produced()) history_.failed_sequences.push_back(sequence);
@@ -263,6 +279,10 @@ class MainJob {
   // in flight also ends with some; one that starts with none lasts until the last task is verified.
   const TimePoint window_end_time_ = options_.warmup_seconds > 0 ? arrival_end_time_
                                                                  : TimePoint::max();
+  const TimePoint drain_end_time_ = options_.drain_timeout_seconds > 0
+                                        ? arrival_end_time_ +
+                                              FromSeconds(options_.drain_timeout_seconds)
+                                        : TimePoint::max();
   uint64_t running_task_count_ = 0;
   bool is_finishing_ = false;
   Event tasks_finished_;

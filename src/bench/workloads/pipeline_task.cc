@@ -17,18 +17,22 @@ constexpr uint32_t kLookupsPerMissingName = 4;
 
 }  // namespace
 
-PipelineTask::PipelineTask(const BenchOptions& options, uint64_t run_seed, TaskPlan plan)
+PipelineTask::PipelineTask(const BenchOptions& options, uint64_t run_seed, TaskPlan plan,
+                           TimePoint deadline)
     : options_(options),
       run_seed_(run_seed),
       plan_(std::move(plan)),
       directory_path_(plan_.parent_index
                           ? GetParentPath(options, *plan_.parent_index) + "/" + plan_.name
-                          : GetSharedDirectoryPath(options)) {}
+                          : GetSharedDirectoryPath(options)),
+      deadline_(deadline) {}
 
 Task<Status> PipelineTask::Produce(FileSystem& file_system, TimePoint arrival_time) {
   Duration start_delay = Clock::now() - arrival_time;
+  CO_RETURN_IF_ERROR(CheckDeadline());
   if (plan_.parent_index) CO_RETURN_IF_ERROR(co_await file_system.MakeDirectory(directory_path_));
   for (uint32_t index = 0; index < kFilesPerTask; ++index) {
+    CO_RETURN_IF_ERROR(CheckDeadline());
     const std::string temporary_path = GetFilePath(NameKind::kTemporaryFile, index);
     const bool is_small = plan_.files[index].size <= kMaxSmallFileSize;
     const TimePoint create_time = Clock::now();
@@ -45,11 +49,13 @@ Task<Status> PipelineTask::Produce(FileSystem& file_system, TimePoint arrival_ti
   co_return {};
 }
 
-Task<Status> PipelineTask::Verify(FileSystem& file_system) const {
+Task<Status> PipelineTask::Verify(FileSystem& file_system) {
+  CO_RETURN_IF_ERROR(CheckDeadline());
   if (plan_.parent_index || !options_.is_shared_listing_disabled) {
     CO_RETURN_IF_ERROR(co_await VerifyListing(file_system));
   }
   for (uint32_t index = 0; index < kFilesPerTask; ++index) {
+    CO_RETURN_IF_ERROR(CheckDeadline());
     CO_RETURN_IF_ERROR(co_await VerifyLookups(file_system, index));
     CO_RETURN_IF_ERROR(co_await VerifyFile(file_system, GetFilePath(NameKind::kFinalFile, index),
                                            plan_.files[index]));
@@ -70,6 +76,15 @@ Task<Status> PipelineTask::Delete(FileSystem& file_system) const {
   }
   if (!plan_.parent_index) co_return {};
   co_return check_removal(co_await file_system.RemoveDirectory(directory_path_));
+}
+
+Status PipelineTask::CheckDeadline() {
+  is_abandoned_ = Clock::now() > deadline_;
+  if (!is_abandoned_) return {};
+  return MakeError(ErrorCode::kBusy,
+                   "rate={} is not sustainable: tasks still ran {} s after the last arrival; the "
+                   "directory {:?} remains",
+                   options_.files_per_second, options_.drain_timeout_seconds, options_.directory);
 }
 
 std::string PipelineTask::GetFilePath(NameKind kind, uint32_t file_index) const {

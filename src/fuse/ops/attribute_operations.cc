@@ -10,7 +10,7 @@ namespace {
 
 // After this time, a stat whose path is still unread also fetches the directory's times. A mount
 // that only lacks CPU time must not reach it, or it would add requests when it is overloaded.
-constexpr Duration kTimesFetchDelay = 200ms;
+constexpr Duration kTimesFetchDelay = 2s;
 
 // lseek returns the cached size, which an eviction during any earlier wait has made wrong.
 Task<Status> ReplyToGetattr(Request& request, KernelNode node, const pb::Attributes& attributes,

@@ -68,6 +68,9 @@ def describe_result(run: Run) -> Rows:
             max(row["p99_ms"] for row in intervals),
         )
     yield "Longest stall, verification included (s)", total["max_ms"] / 1000
+    if abandoned_count := total.get("abandoned_task_count"):
+        host_count = sum(host.bench["abandoned_task_count"] > 0 for host in run.clients)
+        yield "Tasks abandoned at the drain timeout, and their hosts", (abandoned_count, host_count)
     yield "Feed lag: p99 (ms)", tuple(row["lag"]["p99_ms"] for row in total["consumers"])
     yield "Epochs a minute", total["epochs_per_minute"]
     if "start_time" in run.hosts[0].report["profile"]:
