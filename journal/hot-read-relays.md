@@ -50,6 +50,20 @@ Evicted clients and forged relay requests were not tested.
 
 Each client host receives 336 MiB, which takes 1.7 s at 200 MiB/s, so the median is near that limit. **The cost:** for those seconds all storage hosts are busy instead of three, and the longest unrelated write is two to five times as long.
 
+### At the design size
+
+One run each of `shared-files --mounts 4046 --count 2 --seconds 12` at 0385055a, with 119 client hosts and 600 storage nodes on 87 hosts. Steal time of client hosts was about 19% in the runs around them.
+
+| 4,046 mounts | Without relays | With relays |
+| --- | --- | --- |
+| Read 2 MiB at once: the median mount, and the last (s) | 13.2, 16.7 | **3.6, 4.9** |
+| An unrelated small file meanwhile: median, longest (ms) | 67, 1,403 | 17, 1,018 |
+| Start a copy of the Python interpreter: the median mount, and the last (s) | 6.6, 13.6 | 4.8, 13.1 |
+| An unrelated small file meanwhile | 115, 911 | 18, 53 |
+
+Without relays, the reads outlasted their phase and so staggered the starts; its last two rows are no fair comparison. The last starts with relays were on hosts with much steal time.
+Here relays also protect the unrelated client, unlike with 64 nodes. A step of the main job to 20,000 files/s was no better with them, because it lacked CPU time everywhere.
+
 ## A log that all follow, and a directory's owner
 
 These do not depend on relays. Each range covers the six runs.
@@ -61,5 +75,21 @@ These do not depend on relays. Each range covers the six runs.
 | `chown` of the directory | 119 to 416 | 179 to 507 |
 
 In the two slow runs, the unrelated file was already twice as slow before the load. An append costs two requests for each follower, a poll and its answer, so about 70 µs per follower.
-It cannot skip a mount that has read nothing since the last append, because that kernel uses the file's size without asking (`kernel-file-cache.md`). The shard serves connections in turn, so others wait little. Nothing was changed.
+It cannot skip a mount that has read nothing since the last append, because that kernel uses the file's size without asking (`kernel-file-cache.md`).
 Sending the answer with the next poll would halve the requests, but delay that poll by the kernel's update.
+
+### A window of 64 checks
+
+The shard sent all checks of a change at once, and other requests then queued behind the answers. Now one change has 64 in flight, and a check stops counting after 20 ms, so that slow or dead mounts delay no other check.
+
+| Median, longest (ms) | An unrelated small file | An append | `chown`, median |
+| --- | --- | --- | --- |
+| 500 mounts on one loaded machine, all checks at once | 16, 325; 19, 141 | 203; 62 | 381; 171 |
+| The same with the window, alternating | 12, 190; 9, 117 | 101; 86 | 296; 211 |
+| 4,046 mounts at the design size, with the window | 44, 182; when idle 18, 54 | 956 | 1,275 |
+
+The one-machine runs are noisy, and the design size was not run without the window. There, an unrelated file waits for a twentieth of an append. The append itself costs 0.24 ms per follower,
+against 0.07 ms on other machines with 1,008 followers and no window, so the window may cost the writer up to a factor of three.
+
+Both runs at the design size ended with evictions that the scenario caused. Hosts began to unmount before the last `chown` had ended, `fusermount3 -u` failed on most of them, and the script then killed its
+mounts. The last `chown` waited 14 s for those. The probable cause of that failure is the mount's own access to the directory, by which it updates its kernel. Hosts now wait for the coordinator.

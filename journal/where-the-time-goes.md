@@ -288,3 +288,29 @@ The longest calls of 13 of the 15 types that exceeded 1 s came in seconds 146 to
 Besides the shared directory, one directory with 154 entries split, probably the most popular parent. So the delay of removals in a split directory remains the suspect, and is still not reproduced.
 
 **What stands in the way** of 20,000 files/s at 100 ms is waiting, since every kind of host is at least a quarter idle. A name change takes 17 ms, of which a journal batch is 12, where a round trip and a sync take 4.
+
+## More vCPUs for clients, 0385055a
+
+This build overlaps journal batches, lets the kernel cache directories for 50 ms, and has the new [link counts](link-count-of-a-split-directory.md). It ran on 119 client hosts of 4 vCPUs, 48 storage hosts of 2 and 39 of 3,
+and 32 metadata hosts of 3: 798 vCPUs. These machines were about a quarter slower than the previous ones, judged by the tunnel's CPU time per packet.
+
+| Run | Files/s | Create to close: p50, p99 (ms) | Busy: client, storage, metadata hosts | Steal of client hosts: median, most |
+| --- | --- | --- | --- | --- |
+| 14 tasks per host, 20 s | 15,113 | 33, 151 | 50%, 62%, 41% | 15%, 70% |
+| A step from idle to 20,000: seconds 10 to 15 | 15,827 | The median host: 170, 1,233 | 75%, 76%, 46% | 8%, 61% |
+| The same run, seconds 45 to 50 | 19,870 | The median host: 61, 256 | 63%, 72%, 49% | 8%, 53% |
+
+- **The storage hosts were too small.** In the step, an append took 6 ms inside the node instead of 1.4, and a journal batch 25 to 63 ms. Hosts of 2 and of 3 vCPUs answered a handshake equally fast: p99 24 and 26 ms in the closed loop, and 51 in the step.
+- **Smaller shares did not save the slow client hosts.** Eight hosts with over 30% steal time verified 16 to 49 files/s of their 168, and the last finished over a minute late.
+- **Overloaded mounts made it worse.** `GetInode` rose from 0.5 to 1.4 per file, mostly at the shared directory's partitions. The suspect is the fetch of a directory's times when a path takes over 200 ms to resolve. That delay is now 2 s.
+- **Fewer kernel requests did not save CPU time here.** Context switches per file fell from 341 to 229, but a mount still used 2.1 times the CPU time of its host's tunnel.
+- **Overlapped batches showed no gain:** 12.9 ms against 12.2, at 0.40 batches per file against 0.24.
+- `rmdir` and `mkdir` had a p99 of 209 and 382 ms, against 583 and 533, and two calls above 1 s in 20 s. The shared listing's p50 fell from 174 to 129 ms, at a lower rate.
+
+Failures, with 14 tasks per host and about 14,000 files/s. No call failed, no client was evicted, and the promise checker found no violation in 15,252 calls.
+
+| Lost | The median host's longest call on a file (s) | Where the time went |
+| --- | --- | --- |
+| A storage host | 0.7, as without a fault | |
+| A metadata host | **10.3** | The successor had 50% steal time. From its assignment on, it received 15,000 to 33,000 packets a second instead of 4,000, as all clients connected. Its recovery took 4.6 s, and the whole takeover 7.5 |
+| The rest of that domain, with the map leader | **5.1** | About 2.3 s for a new leader, 0.7 s until it marked the servers down, takeovers of 0.8 to 1.8 s, and the sessions |

@@ -90,6 +90,12 @@ def test_shared_files_times_every_phase(cluster: Cluster, tmp_path: Path) -> Non
     assert report["directory_chown"]["call_count"] == 5
 
 
+def test_network_floor_reports_quantiles(cluster: Cluster, tmp_path: Path) -> None:
+    options = ("--seconds", 1, "--no-checker")
+    floor = run_scenario(cluster, tmp_path / "floor", "network-floor", *options)["network_floor"]
+    assert 0 < floor["p50_ms"] <= floor["p99_ms"]
+
+
 def test_time_table_covers_calls_machines_and_servers(cluster: Cluster, tmp_path: Path) -> None:
     options = ["--clients", "0", "--mounts", "2", "--warmup", "0", "--seconds", "3", "--no-checker"]
     options += ["--time-table", "--no-profile", "--bench-options=--rate 40"]

@@ -16,6 +16,7 @@ from harness import Node, wait_until
 from harness.program import Argument
 from scale import faults
 from scale.host import Host
+from scale.network_floor import run_network_floor
 from scale.sampling import count_events, sum_metrics
 from scale.shared_files import run_shared_files
 from scale.time_table.hardware import measure_hardware
@@ -410,6 +411,7 @@ SCENARIOS = {
     "epoch-flood": run_epoch_flood,
     "full-mark": run_full_mark,
     "shared-files": run_shared_files,
+    "network-floor": run_network_floor,
     "mount-storm": run_mount_storm,
     "eviction-storm": run_eviction_storm,
     "failover-storm": run_failover_storm,

@@ -9,6 +9,7 @@ from typing import Any
 
 from checker.history import JsonObject
 from scale.sampling import SAMPLE_INTERVAL_S
+from scale.time_table.run import get_quantile
 
 MAX_ROW_COUNT = 10
 
@@ -69,7 +70,11 @@ def main() -> None:
             # Part 0 of `epochfs bench` reports the sum of all parts.
             if isinstance(value, dict) and value.get("parameters", {}).get("part"):
                 del report[key]
-    print(json.dumps({**merge_values("", reports), "usage": usage}, indent=1))
+    summary = merge_values("", reports)
+    if durations_ms := summary.pop("network_floor_ms", None):
+        quantiles = {f"p{n}_ms": get_quantile(durations_ms, n / 100) for n in (50, 99)}
+        summary["network_floor"] = quantiles
+    print(json.dumps({**summary, "usage": usage}, indent=1))
 
 
 if __name__ == "__main__":

@@ -36,7 +36,7 @@ TEST(HistogramTest, MergingSerializedPartsEqualsRecordingEverySample) {
   EXPECT_EQ(total.write.latency.max(), expected.max());
   EXPECT_EQ(total.write.file_count, 3000U);
   EXPECT_EQ(total.write.seconds, 13);
-  EXPECT_ERROR(ParsePartResult("{\"version\": 2}"), ErrorCode::kCorrupt);
+  EXPECT_ERROR(ParsePartResult("{\"version\": 3}"), ErrorCode::kCorrupt);
 }
 
 }  // namespace
