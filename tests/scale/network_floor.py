@@ -34,7 +34,8 @@ def time_handshakes(endpoints: Sequence[Endpoint]) -> float:
             is_finished = select.select([], [connection], [], HANDSHAKE_TIMEOUT_S)[1]
             error_number = connection.getsockopt(socket.SOL_SOCKET, socket.SO_ERROR)
             assert is_finished and not error_number, f"cannot connect to {endpoint}"
-        return time.perf_counter() - start_time
+        duration_s = time.perf_counter() - start_time
+    return duration_s
 
 
 def list_endpoints(host: Host, role: str) -> list[Endpoint]:
