@@ -55,7 +55,7 @@ returned to the loop, which by then can poll; that limit was not measured. It wa
 | A thread's LIFO cache of blocks up to 2 KiB, before mimalloc | The allocator is 5% of all time | 6.47; 6.29 in all, at 500 files/s | 6.57; 6.28 |
 | GHASH from OpenSSL's low-level functions | | 9.6 instead of 3.6 GB/s; the library that was chosen is faster still | |
 
-Not built: ThinLTO and profile-guided optimization. The program's own code is a third of the time, so a tenth of it is 3%, and each
+Not built then: ThinLTO and [profile-guided optimization](profile-guided-optimization.md). The program's own code is a third of the time, so a tenth of it is 3%, and each
 of 20 executables would pay the longer link. Protobuf's library is 2% and the clock 1.5%, which leaves arenas and a cached time little to gain.
 
 ## What is left
