@@ -13,6 +13,7 @@ from pathlib import Path
 import pytest
 
 from harness import Cluster
+from harness.system_calls import RENAME_EXCHANGE, renameat2
 from harness.waiting import DEFAULT_TIMEOUT_S
 from test_known_issues_kernel_caches import Directories, run_race
 from test_mount_eviction import get_errno
@@ -223,3 +224,28 @@ def test_lookup_of_the_old_name_keeps_a_renamed_entry_attached(
         for source, target in itertools.pairwise(paths):
             rename_beside_lookups(source, target)
             assert get_kernel_path(descriptor) == target
+
+
+@pytest.mark.parametrize("other_name", ["left/other", "right/other"])
+def test_lookups_of_both_names_keep_exchanged_entries_attached(
+    mounted_directories: Directories, other_name: str
+) -> None:
+    paths = [mounted_directories[0] / name for name in ("left/name", other_name)]
+    for path in paths:
+        path.mkdir(parents=True)
+
+    def wait_for_new_inode(path: Path, inode: int, started: threading.Event) -> None:
+        deadline = time.monotonic() + DEFAULT_TIMEOUT_S
+        while path.stat().st_ino == inode and time.monotonic() < deadline:
+            started.set()
+
+    with open_directory(paths[0]) as first, open_directory(paths[1]) as second:
+        for index in range(20):
+            path, started = paths[index // 2 % 2], threading.Event()
+            with ThreadPoolExecutor(1) as executor:
+                poller = executor.submit(wait_for_new_inode, path, path.stat().st_ino, started)
+                assert started.wait(DEFAULT_TIMEOUT_S)
+                renameat2(paths[0], paths[1], RENAME_EXCHANGE)
+                poller.result()
+            expected_paths = paths if index % 2 == 1 else paths[::-1]
+            assert [get_kernel_path(first), get_kernel_path(second)] == expected_paths

@@ -153,6 +153,17 @@ void DirectoryTimeouts::EndRemoval(CallingThread& request, const Location& locat
 }
 
 void DirectoryTimeouts::RecordMove(const Location& source, const Location& target) {
+  AddMovedEntries(CopyCachedEntries(source), target);
+}
+
+void DirectoryTimeouts::RecordExchange(const Location& first, const Location& second) {
+  const auto second_entries = CopyCachedEntries(second);
+  RecordMove(first, second);
+  AddMovedEntries(second_entries, first);
+}
+
+std::vector<std::shared_ptr<DirectoryTimeouts::Entry>> DirectoryTimeouts::CopyCachedEntries(
+    const Location& source) {
   std::vector<std::shared_ptr<Entry>> copies;
   hooks_.apply_table_hits();
   VisitEntries(KernelNode(source.first).inode(), source.second, [&](const auto& entry) {
@@ -162,6 +173,11 @@ void DirectoryTimeouts::RecordMove(const Location& source, const Location& targe
     copies.push_back(
         std::make_shared<Entry>(entry->lookup, entry->node, entry->recipients, entry->expiry));
   });
+  return copies;
+}
+
+void DirectoryTimeouts::AddMovedEntries(const std::vector<std::shared_ptr<Entry>>& copies,
+                                        const Location& target) {
   for (const std::shared_ptr<Entry>& copy : copies) {
     std::tie(copy->lookup.parent_node_id, copy->lookup.name) = target;
     entries_.emplace(std::pair(KernelNode(target.first).inode(), target.second), copy);

@@ -72,6 +72,7 @@ class DirectoryTimeouts final : public ExportObserver {
   void EndRemoval(CallingThread& request, const Location& location);
   // Call before the reply that makes the kernel move its entry at `source`, with the timeout.
   void RecordMove(const Location& source, const Location& target);
+  void RecordExchange(const Location& first, const Location& second);
   void RecordEviction();
 
   // A rename sends no lookup for a cached source. If `request` is the lookup of such a rename's
@@ -117,6 +118,8 @@ class DirectoryTimeouts final : public ExportObserver {
   }
   // Returns the earliest grant_expiry of the entries that the kernel may have.
   TimePoint GetGrantExpiry(InodeId directory) const;
+  std::vector<std::shared_ptr<Entry>> CopyCachedEntries(const Location& source);
+  void AddMovedEntries(const std::vector<std::shared_ptr<Entry>>& copies, const Location& target);
   void RenewGrant(Entry& entry);
   void RevokeEntry(Entry& entry);
   void PollThreads(Entry& entry);

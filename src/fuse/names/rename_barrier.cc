@@ -1,5 +1,7 @@
 #include "fuse/names/rename_barrier.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include <algorithm>
 
 namespace epochfs::fuse {
@@ -39,6 +41,8 @@ Task<> RenameBarrier::PrepareDirectoryReply(ThreadPointer thread, KernelNode dir
       renames_.Extract(directory.id);
       break;
     }
+    ++rename->held_walk_count;
+    const absl::Cleanup end_hold = [&] { --rename->held_walk_count; };
     co_await runtime_.Sleep(delay);
   }
   RecordStep(std::move(thread), {directory.id, ""}, runtime_.GetTime());
@@ -55,23 +59,57 @@ RenameBarrier::Guard RenameBarrier::BeginLookup(ThreadPointer thread,
 
 Task<RenameBarrier::Guard> RenameBarrier::PrepareRenameReply(ThreadPointer thread,
                                                              DirectoryNodes::Location source) {
-  const auto rename = std::make_shared<Rename>(
-      Rename{.reply = {.thread = thread}, .deadline = runtime_.GetDeadline(kBarrierTimeout)});
-  renames_.Store(source.first, rename);
+  const auto rename = std::make_shared<Rename>(Rename{.reply = {.thread = std::move(thread)}});
+  co_await DrainWalks(rename, {&source, 1});
+  co_return MakeReplyGuard(rename);
+}
+
+Task<Result<RenameBarrier::Guard>> RenameBarrier::RunExchange(ThreadPointer thread,
+                                                              DirectoryNodes::Location first,
+                                                              DirectoryNodes::Location second,
+                                                              Task<Status> exchange) {
+  const std::array sources = {std::move(first), std::move(second)};
+  const auto rename = std::make_shared<Rename>(Rename{.reply = {.thread = std::move(thread)}});
+  const Guard guard = MakeReplyGuard(rename);
+  // The walks that an earlier rename holds continue at their next poll.
+  const std::array earlier_renames = {renames_.Find(sources[0].first).value_or(nullptr),
+                                      renames_.Find(sources[1].first).value_or(nullptr)};
+  const auto holds_walks = [](const auto& other) { return other && other->held_walk_count > 0; };
+  for (bool has_held_walks = true; has_held_walks;) {
+    has_held_walks = std::ranges::any_of(earlier_renames, holds_walks);
+    co_await DrainWalks(rename, sources);
+    if (has_held_walks) co_await runtime_.Sleep(kMinPollInterval);
+  }
+  CO_RETURN_IF_ERROR(co_await std::move(exchange));
+  co_await DrainWalks(rename, sources);  // For queued lookups, and for walks after the deadline.
+  co_return guard;
+}
+
+RenameBarrier::Guard RenameBarrier::MakeReplyGuard(std::shared_ptr<Rename> rename) {
+  return {nullptr, [rename = std::move(rename)](void*) { rename->is_answered = true; }};
+}
+
+Task<> RenameBarrier::DrainWalks(std::shared_ptr<Rename> rename,
+                                 std::span<const DirectoryNodes::Location> sources) {
+  rename->deadline = runtime_.GetDeadline(kBarrierTimeout);
+  for (const DirectoryNodes::Location& source : sources) renames_.Store(source.first, rename);
   // A blocked thread may wait for a lookup that the mount has yet to receive.
   int remaining_poll_count = 0;
   for (Duration delay = kMinPollInterval; runtime_.GetTime() < rename->deadline;
        delay = std::min(2 * delay, kMaxPollInterval)) {
-    hold_walks_(source.first);
-    if (PollSteps(thread->thread_id(), source) ||
-        std::ranges::count(running_lookups_, source) > 0) {
+    bool has_walk = false;
+    for (const DirectoryNodes::Location& source : sources) {
+      hold_walks_(source.first);
+      has_walk |= PollSteps(rename->reply.thread->thread_id(), source) ||
+                  std::ranges::count(running_lookups_, source) > 0;
+    }
+    if (has_walk) {
       remaining_poll_count = kMaxQueuePollCount;
     } else if (remaining_poll_count-- == 0 || !has_queued_requests_()) {
       break;
     }
     co_await runtime_.Sleep(delay);
   }
-  co_return Guard(nullptr, [rename](void*) { rename->is_answered = true; });
 }
 
 Task<> RenameBarrier::WaitForEarlierWalks(pid_t thread_id, KernelNode directory) {

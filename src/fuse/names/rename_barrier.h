@@ -11,6 +11,7 @@
 
 #include <list>
 #include <memory>
+#include <span>
 
 #include "fuse/caller/calling_thread.h"
 #include "fuse/names/directory_nodes.h"
@@ -48,6 +49,10 @@ class RenameBarrier {
   // Destroy the results of these two after the reply.
   Guard BeginLookup(ThreadPointer thread, DirectoryNodes::Location location);
   Task<Guard> PrepareRenameReply(ThreadPointer thread, DirectoryNodes::Location source);
+  // Holds the walks from before `exchange`, too: a lookup of either name that showed its result
+  // would detach that entry until the reply, and its submounts for good.
+  Task<Result<Guard>> RunExchange(ThreadPointer thread, DirectoryNodes::Location first,
+                                  DirectoryNodes::Location second, Task<Status> exchange);
   bool HasRename(KernelNode directory) const {
     return renames_.FindPointer(directory.id) != nullptr;
   }
@@ -68,8 +73,13 @@ class RenameBarrier {
     Reply reply;
     TimePoint deadline;
     bool is_answered = false;
+    int held_walk_count = 0;
   };
 
+  static Guard MakeReplyGuard(std::shared_ptr<Rename> rename);
+  // Holds new walks through the parents of `sources`, and waits for those that lead to them.
+  Task<> DrainWalks(std::shared_ptr<Rename> rename,
+                    std::span<const DirectoryNodes::Location> sources);
   // Returns whether the last reply to another thread leads to `source`. Removes the applied ones.
   bool PollSteps(pid_t thread_id, const DirectoryNodes::Location& source);
 

@@ -267,16 +267,16 @@ Task<Status> ExchangeEntries(Request& request, DirectoryNodes::Location first,
   DirectoryTimeouts& timeouts = request.mount().directory_timeouts;
   timeouts.BeginRemoval(first);
   timeouts.BeginRemoval(second);
-  CO_RETURN_IF_ERROR(co_await RenameOrDefer(request, parent, may_restart, [&](bool is_deferrable) {
+  const auto exchange = [&](bool is_deferrable) {
     return request.client().Exchange(request.caller(), parent, first.second,
                                      KernelNode(second.first).inode(), second.second,
                                      is_deferrable);
-  }));
-  RenameBarrier& barrier = request.mount().rename_barrier;
-  const auto first_guard = co_await barrier.PrepareRenameReply(request.shared_thread(), first);
-  const auto second_guard = co_await barrier.PrepareRenameReply(request.shared_thread(), second);
-  timeouts.RecordMove(first, second);
-  timeouts.RecordMove(second, first);
+  };
+  const Result<RenameBarrier::Guard> barrier = co_await request.mount().rename_barrier.RunExchange(
+      request.shared_thread(), first, second,
+      RenameOrDefer(request, parent, may_restart, exchange));
+  CO_RETURN_IF_ERROR(barrier);
+  timeouts.RecordExchange(first, second);
   if (!request.Reply(fuse_reply_err, 0)) co_return {};
   timeouts.EndRemoval(request, first);
   timeouts.EndRemoval(request, second);
