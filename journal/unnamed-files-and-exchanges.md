@@ -30,3 +30,34 @@ In the record, `inode` is what `name` has afterwards, unlike in a `rename`. A co
 
 Within a split directory, an exchange of a directory and a file moves one subdirectory between two partitions. It uses the
 `renamed_subdirectory_delta` of a rename, with the difference of the two types.
+
+## Found by the tests
+
+**An unlinked file outlived its last close.** The property test of the usage by user found one inode too many in 1 of 25 seeds. A change of an open
+orphan had renewed its read grant, the response was lost, and its replay had no grant. The client then released the older sequence, which the shard
+ignores. Only the unlink had revoked read grants, so by its code 0.2.0 has this leak too. A shard now revokes them whenever nothing else keeps an orphan.
+
+**`getcwd` failed during an exchange.** Two processes called `stat` on both names, and a third `getcwd` in one of them, for 4 s:
+
+| Version | Exchanges in one directory that detached it | Exchanges between two directories |
+| --- | --- | --- |
+| The barrier of a rename for each name, after the commit | 274 of 728 | 110 |
+| One barrier for both names, from before the request | 18 to 38 of about 700; once for good, between two directories | 98 to 436 |
+| Also after the commit, and waiting for the walks that the previous exchange holds | 0 of 732 and 42 of 615, each for at most 5 ms | 599 to 681 |
+
+The last column rose because of another change: recording the two moves of cached entries one after the other copied the first entry back, and
+each next walk waited for that copy's timeout. The machine had a load of 80 on 32 cores, where a rename detaches its entry briefly too.
+
+## Time
+
+Medians of 100 calls through a mount in ms, in three runs. The default local cluster was on the disk of that machine, a virtual Xeon.
+
+| Call | Runs |
+| --- | --- |
+| Create, write 4 KiB, close and rename | 11.0, 3.4, 3.6 |
+| `O_TMPFILE`, write 4 KiB, `linkat` and close | 5.5, 3.1, 3.5 |
+| The same with the link on another shard | 6.1, 7.1, 7.1 |
+| Rename | 1.1, 1.1, 1.1 |
+| Exchange of two files | 1.2, 1.1, 1.1 |
+| The same on two shards | 2.9, 3.4, 2.8 |
+| Exchange of two directories, which are on other shards than their parent | 2.7, 3.0, 2.5 |

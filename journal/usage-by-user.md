@@ -43,3 +43,17 @@ No limit refuses it, because only root can give a file away, and ext4 and XFS le
 - The other shards' allowances may now be too high. So if the shard exceeds its own, the reply waits for a new round.
 - The caller's own stream is never revoked, and would stay under the previous owner's limit. Closing it at each `chown` would add a commit
   to each file of `tar` and `cp -a`. So the shard answers `kBusy` only if one of the two owners has a limit, and the client then closes the stream.
+
+## Cost
+
+Without a limit, no request is added. In the main job, `perf` attributed 2.1% of the metadata servers' CPU time to the rows (58 of 2,800 samples),
+spread over cache lookups, parsing and serializing.
+
+Medians through a mount in ms, in three runs, on a virtual Xeon with a load of 80 on 32 cores:
+
+| Call | User without a limit | With one |
+| --- | --- | --- |
+| Create, write 4 KiB, close and rename | 4.6, 3.5, 3.3 | 5.0, 4.1, 5.1 |
+| `fchown` to the user after a write, and close | 1.0, 0.9, 0.9 | 1.8, 1.9, 1.8 |
+
+`epochfs usage` took 50 ms and `quota set --user` 150 ms, as whole commands.

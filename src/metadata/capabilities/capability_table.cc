@@ -202,6 +202,8 @@ void CapabilityTable::ApplyRelease(GrantHolder& holder, const pb::Release& relea
     AddGrant(holder, {pb::CAPABILITY_OPEN, inode_id}, pb::CAPABILITY_OPEN, release.sequence());
   }
   RemoveGrant(holder.instance_id, key, release.sequence());
+  // What remains may be a grant whose response was lost.
+  if (key.capability == pb::CAPABILITY_READ && use_observer_) use_observer_(inode_id);
 }
 
 void CapabilityTable::RevokeGrant(HeldGrant& grant) {

@@ -44,9 +44,7 @@ Status OrphanTable::HandleLastUnlink(Transaction& transaction, pb::StoredInode& 
     shard_.runtime.ReachTracePoint("file.orphaned");
     kOrphanCount.Increment();
     // The requester's exempt grant would keep the file for as long as it is cached, open or not.
-    if (auto* readers = capabilities_.FindHolders({pb::CAPABILITY_READ, inode_id})) {
-      for (auto& [instance_id, grant] : *readers) CapabilityTable::RevokeGrant(grant);
-    }
+    RevokeReaders(inode_id);
   });
   StoreOrphan(transaction, inode_id);
   return {};
@@ -73,6 +71,12 @@ bool OrphanTable::HasDeferredDeletion() {
 void OrphanTable::AddOrphan(InodeId inode_id) {
   orphan_ids_.insert(inode_id);
   ScheduleCheck(inode_id);
+}
+
+void OrphanTable::RevokeReaders(InodeId inode_id) {
+  if (auto* readers = capabilities_.FindHolders({pb::CAPABILITY_READ, inode_id})) {
+    for (auto& [instance_id, grant] : *readers) CapabilityTable::RevokeGrant(grant);
+  }
 }
 
 void OrphanTable::ScheduleCheck(InodeId inode_id) {
@@ -111,7 +115,14 @@ Task<Status> OrphanTable::DeleteIfUnused(InodeId inode_id) {
       deferred_ids_.insert(inode_id);
       check_deferred_.NotifyAll();
     }
-    if (!orphan_ids_.contains(inode_id) || capabilities_.IsInUse(inode_id)) return {};
+    if (!orphan_ids_.contains(inode_id)) return {};
+    // A client never releases a grant whose response it has lost. One that has the file open
+    // answers the revocation with CAPABILITY_OPEN, so this does not repeat.
+    if (capabilities_.FindHolders({pb::CAPABILITY_OPEN, inode_id}) == nullptr &&
+        capabilities_.FindHolders(MakeStreamKey(inode_id)) == nullptr) {
+      RevokeReaders(inode_id);
+    }
+    if (capabilities_.IsInUse(inode_id)) return {};
     ASSIGN_OR_RETURN(pb::StoredInode inode, inodes_.Load(transaction, inode_id));
     EraseOrphan(transaction, inode_id);
     return DeleteInode(transaction, inode);

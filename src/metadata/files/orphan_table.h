@@ -28,6 +28,7 @@ class OrphanTable {
 
  private:
   void AddOrphan(InodeId inode_id);
+  void RevokeReaders(InodeId inode_id);
   void ScheduleCheck(InodeId inode_id);
   Task<> ScheduleDeferredChecks();
   Task<Status> DeleteIfUnused(InodeId inode_id);

@@ -142,6 +142,7 @@ void RequestExecutor::PrepareReplay(Transaction&, Session&, pb::OpenStreamRespon
 
 void RequestExecutor::PrepareReplay(Transaction&, Session&, pb::RenameResponse& response) {
   response.mutable_entry()->clear_grant();
+  if (response.has_exchanged_entry()) response.mutable_exchanged_entry()->clear_grant();
 }
 
 void RequestExecutor::RaiseBarrier(pb::StreamGrant& stream) const {

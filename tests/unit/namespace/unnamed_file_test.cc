@@ -65,6 +65,24 @@ TEST_P(UnnamedFileTest, CloseDeletesTheFile) {
   EXPECT_ERROR(LinkFile(), ErrorCode::kNotFound);
 }
 
+TEST_P(UnnamedFileTest, CloseDeletesTheFileAfterALostResponse) {
+  CreateFile();
+  simulator().RunFor(10s);
+  SimulatedProcess& server = cluster().GetActiveServer(GetShard(inode_id_));
+  simulator().AddTracePointObserver(
+      [&, has_reset = false](SimulatedProcess& process, std::string_view name) mutable {
+        if (name == "shard.batch_acknowledged" && &process == &server &&
+            !std::exchange(has_reset, true))
+          simulator().network().ResetConnections(cluster().GetClientProcess(creator_));
+      });
+  pb::AttributeChanges changes;
+  changes.set_mode(0600);
+  ASSERT_OK(simulator().Run(creator_.SetAttributes({}, inode_id_, changes)));
+  EXPECT_EQ(simulator().GetTracePointCount("request.replayed"), 1U);
+  ASSERT_OK(creator_.Close(file_));
+  ExpectDeletion();
+}
+
 TEST_P(UnnamedFileTest, CrashOfTheCreatorDeletesTheFile) {
   CreateFile();
   cluster().CrashClient(creator_);
