@@ -39,6 +39,7 @@ the kernel sends no request. [POSIX support](../docs/posix.md) describes the lim
 
 ## Still open
 
-A split write applies in part if its buffers cannot be read: [the cases](../docs/posix.md#large-writes) are an invalid, changing or stalled buffer, and a mapping of the same file above 256 MiB.
+A split write applies in part if its buffers cannot be read: [the cases](../docs/posix.md#large-writes) are an invalid or changing buffer, and above 256 MiB a stalled one or a mapping of the same file.
+A smaller write now waits for its pages without a timeout, as the kernel would: it is copied before it blocks its file.
 [AIO batches and vector writes](split-aio-writes.md) were fixed later. The count is exact, and ext4 returns a short count on a full disk too, but it does not interleave two writes. Refusing them would fail
 such calls for good, so it was left.

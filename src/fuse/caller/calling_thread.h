@@ -63,10 +63,13 @@ class CallingThread {
   // Runs `function(inspector, thread_id)` on a worker. Returns nullopt after kMemoryReadTimeout.
   template <typename Function>
   auto InspectMemory(Function function) const {
-    return context_.runtime.RunWithTimeout(
-        ComputeOnWorker(context_.buffer_readers,
-                        std::bind_front(std::move(function), std::ref(inspector()), thread_id())),
-        kMemoryReadTimeout);
+    return context_.runtime.RunWithTimeout(RunInspection(std::move(function)), kMemoryReadTimeout);
+  }
+
+  // The same for memory that the call itself will wait for. Returns nullopt once it is answered.
+  template <typename Function>
+  auto InspectCallMemory(Function function) const {
+    return RunUntil(RunInspection(std::move(function)), WaitUntilAnswered());
   }
 
   // ReadSystemCallOrUnknown for a lookup, which reads /proc only once.
@@ -81,6 +84,17 @@ class CallingThread {
   void LogRefusal(InodeId inode, std::string_view reason) const;
 
  private:
+  template <typename Function>
+  Task<std::invoke_result_t<Function, CallerInspector&, pid_t>> RunInspection(
+      Function function) const {
+    return ComputeOnWorker(
+        context_.buffer_readers,
+        std::bind_front(std::move(function), std::ref(inspector()), thread_id()));
+  }
+  Task<> WaitUntilAnswered() const {
+    while (!is_answered()) co_await context_.runtime.Sleep(kMemoryReadTimeout);
+  }
+
   CallerContext& context_;
   std::shared_ptr<ThreadRecord> thread_;
   bool needs_immediate_reply_ = false;

@@ -162,7 +162,7 @@ Task<FoundBuffers> FindWriteBuffers(CallingThread& request, FirstWriteRequest fi
   co_return std::move(buffers).value_or(std::nullopt);
 }
 
-Task<Result<Bytes>> WriteBufferReader::ReadRange(size_t offset, size_t length) {
+Task<Result<Bytes>> WriteBufferReader::ReadRange(size_t offset, size_t length, bool blocks_file) {
   const pid_t thread_id = request_.thread_id();
   const MutableBytes data(length);
   for (size_t start = 0; start < length; start += WriteData::kChunkSize) {
@@ -171,7 +171,8 @@ Task<Result<Bytes>> WriteBufferReader::ReadRange(size_t offset, size_t length) {
                                 CallerInspector& inspector, pid_t source_id) {
       return inspector.ReadMemory(source_id, slices, {data.data() + start, chunk_size});
     };
-    const std::optional<size_t> copied_size = co_await request_.InspectMemory(copy_chunk);
+    const std::optional<size_t> copied_size = co_await (
+        blocks_file ? request_.InspectMemory(copy_chunk) : request_.InspectCallMemory(copy_chunk));
     // After the reply, that memory can belong to another program.
     if (copied_size != chunk_size || request_.is_answered()) {
       co_return MakeError(WriteData::kLoadErrorCode,
@@ -203,7 +204,7 @@ Task<Result<Bytes>> WriteBufferReader::LoadChunk(std::weak_ptr<WriteBufferReader
       const absl::Cleanup notify_writer = [&] { load->ended.Set(); };
       if (!self->memory_)
         self->memory_ = co_await memory->Acquire(std::min(self->size_, WriteData::kMaxLoadedSize));
-      load->chunk = co_await self->ReadRange(offset, length);
+      load->chunk = co_await self->ReadRange(offset, length, /*blocks_file=*/true);
     });
     co_await load->ended.Wait();
   }

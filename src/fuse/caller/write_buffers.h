@@ -35,7 +35,8 @@ class WriteBufferReader : public std::enable_shared_from_this<WriteBufferReader>
   WriteBufferReader(CallingThread& request, BufferList buffers, Bytes prefix, size_t size)
       : request_(request), buffers_(std::move(buffers)), prefix_(std::move(prefix)), size_(size) {}
 
-  Task<Result<Bytes>> ReadRange(size_t offset, size_t length);
+  // A page fault can wait for the write only while that `blocks_file`. The read then has a timeout.
+  Task<Result<Bytes>> ReadRange(size_t offset, size_t length, bool blocks_file);
   // The result may outlive the reader, and then fails. Its first load takes a part of `memory`, so
   // a write that waits for its file holds none.
   WriteData MakeLazyData(Semaphore& memory);

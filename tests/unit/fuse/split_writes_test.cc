@@ -106,6 +106,18 @@ TEST_F(SplitWritesTest, BufferThatChangesBeforeItsCopyIsNotUsed) {
   EXPECT_EQ(PrepareWrite(0), part_size_);
 }
 
+TEST_F(SplitWritesTest, CallWhoseBufferLoadsSlowlyIsWholeUnlessItsCallerIsKilled) {
+  BeginCall(2 * part_size_);
+  workers_.delay = 1min;
+  EXPECT_EQ(PrepareWrite(0), 2 * part_size_);
+  EXPECT_EQ(PrepareWrite(part_size_), 0);
+  workers_.delay = 24h;
+  const TimePoint deadline = simulator_.driver().GetDeadline(1min);
+  RunLater(10s, [this] { request_->is_killed = true; });
+  EXPECT_ERROR(PrepareWrite(0), ErrorCode::kInterrupted);
+  EXPECT_LT(simulator_.driver().GetTime(), deadline);
+}
+
 TEST_F(SplitWritesTest, CallerThatIsKilledDuringTheCopyWritesNothing) {
   BeginCall(2 * part_size_);
   workers_.delay = 1s;
