@@ -103,9 +103,11 @@ bool CapabilityTable::TryGrant(Transaction& transaction, GrantHolder& holder, Gr
                                Epoch file_barrier_epoch,
                                absl::FunctionRef<pb::Grant*()> add_to_response) {
   if (IsCacheCapability(key.capability) && !IsGrantable(holder, key)) return false;
-  if (key.capability == pb::CAPABILITY_READ || key.capability == pb::CAPABILITY_OPEN) {
-    if (holder.is_mount && holder.confirms_writer && grant_log_ != nullptr)
-      grant_log_->declared_ranges().CoverGrant(transaction, holder.instance_id, key.inode_id);
+  if (holder.is_mount && holder.confirms_writer && grant_log_ != nullptr &&
+      (key.capability == pb::CAPABILITY_READ || key.capability == pb::CAPABILITY_OPEN)) {
+    const Holders* const holders = FindHolders(key);
+    grant_log_->declared_ranges().CoverGrant(transaction, holder.instance_id, key.inode_id,
+                                             holders != nullptr ? holders->size() : 0);
   }
   const uint64_t sequence = ++holder.last_sequence;
   const Epoch barrier_epoch = GetBarrierEpoch(file_barrier_epoch);

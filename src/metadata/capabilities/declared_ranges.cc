@@ -6,8 +6,9 @@
 namespace epochfs {
 namespace {
 
-// Maps a mount's instance id, or 0 for the shared range, to the first and the last inode id.
-// Without a row, the shared range has every file and a mount's range has none.
+// The values are the first and the last inode id. The key is a mount's instance id, kSharedRangeId
+// for the recent files, or that and the id of one shared file. Without their row, all files are
+// recent.
 constexpr Partition kRangePartition{Table::kGrantLog, 1};
 constexpr InstanceId kSharedRangeId{0};
 constexpr InodeId kMaxInodeId{UINT64_MAX};
@@ -17,6 +18,7 @@ constexpr Duration kAgingInterval = 1s;
 // A range that must grow gets this multiple of its width as a margin at both ends, so that a scan
 // of any number of files waits for only a few commits.
 constexpr uint64_t kMarginFactor = 4;
+constexpr size_t kMinSharedFileHolderCount = 8;
 
 const Counter kWideningCount(
     "epochfs_metadata_declared_ranges_total",
@@ -47,11 +49,12 @@ Task<Status> DeclaredRanges::Load(ReconnectWindow& window) {
       shard_.store, kRangePartition, [&](std::string_view key, std::string_view value) -> Status {
         const InstanceId mount_id{DecodeKey(key)};
         ASSIGN_OR_RETURN(const InodeRange range, DecodeRange(value));
-        if (mount_id == kSharedRangeId) {
+        if (key == EncodeKey(kSharedRangeId)) {
           first_recent_id_ = proposed_first_recent_id_ = range.first_id;
         } else {
-          range_uses_[mount_id] = RangeUse::kPreviousInterval;
-          window.AddDeclaredRange(mount_id, range);
+          range_uses_[std::string(key)] = RangeUse::kPreviousInterval;
+          mount_id == kSharedRangeId ? window.AddSharedFile(range.first_id)
+                                     : window.AddDeclaredRange(mount_id, range);
         }
         return {};
       }));
@@ -70,13 +73,16 @@ void DeclaredRanges::RecordMountSession() {
   StartAging();
 }
 
-void DeclaredRanges::CoverGrant(Transaction& transaction, InstanceId mount_id, InodeId inode_id) {
+void DeclaredRanges::CoverGrant(Transaction& transaction, InstanceId mount_id, InodeId inode_id,
+                                size_t holder_count) {
   if (inode_id >= first_recent_id_) return;
-  const std::string key = EncodeKey(mount_id);
+  const bool is_shared =
+      holder_count >= kMinSharedFileHolderCount && transaction.ReserveOptionalSpace();
+  const std::string key = is_shared ? EncodeKey(kSharedRangeId, inode_id) : EncodeKey(mount_id);
   // The read makes the response wait for the row. After a cache miss, the body runs again.
   const auto value = transaction.Get(kRangePartition, key);
   if (!value) return;
-  range_uses_[mount_id] = RangeUse::kCurrentInterval;
+  range_uses_[key] = RangeUse::kCurrentInterval;
   StartAging();
   InodeRange range{inode_id, inode_id};
   if (*value) {
@@ -84,7 +90,7 @@ void DeclaredRanges::CoverGrant(Transaction& transaction, InstanceId mount_id, I
     if (stored && stored->Contains(inode_id)) return;
     range = stored ? WidenRange(*stored, inode_id) : InodeRange{InodeId{}, kMaxInodeId};
   }
-  // It needs no admission: a range widens only a few times before WriteChanges, which needs space.
+  // A mount's range needs no admission: it widens a few times, and shrinks only if there is space.
   transaction.Put(kRangePartition, key, EncodeKey(range.first_id, range.last_id));
   transaction.OnCommit([this] {
     kWideningCount.Increment();
@@ -103,8 +109,8 @@ void DeclaredRanges::WriteChanges(Transaction& transaction) {
     transaction.Put(kRangePartition, EncodeKey(kSharedRangeId),
                     EncodeKey(proposed_first_recent_id_, kMaxInodeId));
   }
-  for (const auto& [mount_id, use] : range_uses_) {
-    if (use == RangeUse::kEarlier) transaction.Delete(kRangePartition, EncodeKey(mount_id));
+  for (const auto& [key, use] : range_uses_) {
+    if (use == RangeUse::kEarlier) transaction.Delete(kRangePartition, key);
   }
   transaction.OnCommit([this] {
     first_recent_id_ = proposed_first_recent_id_;
@@ -129,7 +135,7 @@ Task<> DeclaredRanges::AgeRanges() {
     if (range_uses_.empty() && first_recent_id == proposed_first_recent_id_) co_return;
     co_await shard_.runtime.Sleep(kAgingInterval);
     proposed_first_recent_id_ = std::max(proposed_first_recent_id_, first_recent_id);
-    for (auto& [mount_id, use] : range_uses_)
+    for (auto& [key, use] : range_uses_)
       use = use == RangeUse::kCurrentInterval ? RangeUse::kPreviousInterval : RangeUse::kEarlier;
   }
 }

@@ -13,9 +13,10 @@ namespace epochfs {
 // file's size and pages for the whole lease, so a successor must know of them in advance. See
 // journal/dead-client-after-a-failover.md.
 //
-// Invariant: each unrecorded CAPABILITY_READ or CAPABILITY_OPEN of a mount is on an inode in one of
-// two stored ranges: that of the recent files, which all mounts share, or the mount's own. So only
-// a grant on an older file waits for the journal, if it has to widen the mount's range.
+// Invariant: each unrecorded CAPABILITY_READ or CAPABILITY_OPEN of a mount is on an inode in a
+// stored range: the mount's own, or one that all mounts share. The recent files have such a range,
+// and so does each file that many clients use. So only a grant on another file waits for the
+// journal, if it has to widen the mount's range.
 class DeclaredRanges {
  public:
   // `request_write` must lead to a call of WriteChanges.
@@ -29,8 +30,9 @@ class DeclaredRanges {
 
   // Call both only from feature level 2 on.
   void RecordMountSession();
-  // Call it in the transaction that gives the mount such a grant.
-  void CoverGrant(Transaction& transaction, InstanceId mount_id, InodeId inode_id);
+  // Call it in the transaction that gives the mount such a grant, which `holder_count` others have.
+  void CoverGrant(Transaction& transaction, InstanceId mount_id, InodeId inode_id,
+                  size_t holder_count = 0);
 
   void RecordNewFile(InodeId inode_id);
 
@@ -46,11 +48,11 @@ class DeclaredRanges {
 
   const ShardContext& shard_;
   std::function<void()> request_write_;
-  // The start of the shared range: as stored, for the next write, and above every existing file.
+  // The first recent file: as stored, for the next write, and above every existing file.
   InodeId first_recent_id_{};
   InodeId proposed_first_recent_id_{};
   InodeId next_inode_id_{};
-  absl::btree_map<InstanceId, RangeUse> range_uses_;  // Has each mount with a stored range.
+  absl::btree_map<std::string, RangeUse> range_uses_;  // By key; all but the recent files'.
   bool has_mount_ = false;
   bool has_inherited_ranges_ = true;
   bool has_changes_ = false;

@@ -48,8 +48,8 @@ bool ReconnectWindow::MayBeHeld(const GrantKey& key) const {
 
 bool ReconnectWindow::MayBeOpenOnMount(InodeId file_id) const {
   return has_mounts() &&
-         (file_id >= first_recent_id_ || MayBeHeld({pb::CAPABILITY_READ, file_id}) ||
-          MayBeHeld({pb::CAPABILITY_OPEN, file_id}) ||
+         (file_id >= first_recent_id_ || shared_file_ids_.contains(file_id) ||
+          MayBeHeld({pb::CAPABILITY_READ, file_id}) || MayBeHeld({pb::CAPABILITY_OPEN, file_id}) ||
           std::ranges::any_of(declared_ranges_,
                               [&](const auto& entry) { return entry.second.Contains(file_id); }));
 }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 #include <absl/container/inlined_vector.h>
 
 #include "protocol/grant_key.h"
@@ -28,6 +29,7 @@ class ReconnectWindow {
   void AddRecordedGrant(InstanceId instance_id, uint64_t key_hash);
   // See DeclaredRanges.
   void AddDeclaredRange(InstanceId instance_id, InodeRange range);
+  void AddSharedFile(InodeId inode_id) { shared_file_ids_.insert(inode_id); }
   void set_first_recent_id(InodeId inode_id) { first_recent_id_ = inode_id; }
   // From now on, the instance holds only the cache grants that were passed to AddRecordedGrant. It
   // has only those files open, and those in the declared ranges.
@@ -54,6 +56,7 @@ class ReconnectWindow {
   size_t unrecorded_holder_count_ = 0;  // With may_hold_any_grant.
   absl::flat_hash_map<uint64_t, absl::InlinedVector<InstanceId, 1>> holders_by_key_hash_;
   absl::flat_hash_map<InstanceId, InodeRange> declared_ranges_;
+  absl::flat_hash_set<InodeId> shared_file_ids_;
   InodeId first_recent_id_{};
   Condition changed_;
 };

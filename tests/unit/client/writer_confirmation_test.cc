@@ -120,6 +120,23 @@ TEST_F(WriterConfirmationTest, ScanOfOlderFilesWaitsForFewCommits) {
   EXPECT_LE(count, 6);
 }
 
+TEST_F(WriterConfirmationTest, FileOfManyMountsIsDeclaredOnceForAllOfThem) {
+  ASSERT_OK(simulator_.Run(WriteFile(writer_, "/a/shared", "old")));
+  simulator_.RunFor(3s);
+  std::vector<Client*> mounts;
+  while (mounts.size() < 20) mounts.push_back(&cluster_.AddClient({.mount_point = "/mnt"}));
+  SimulatedProcess& server = GetServer();
+  const uint64_t initial_count = simulator_.GetTracePointCount("capability.range_widened");
+  for (Client* mount : mounts) ASSERT_OK(simulator_.Run(ReadFile(*mount, "/a/shared")));
+  simulator_.RunFor(200ms);
+  const uint64_t count = simulator_.GetTracePointCount("capability.range_widened") - initial_count;
+  EXPECT_LE(count, 9);
+  ASSERT_OK(simulator_.Run(OpenFileHandle(reader_, "/a/shared", O_RDONLY)));
+  server.Crash();
+  simulator_.network().Isolate(cluster_.GetClientProcess(reader_));
+  EXPECT_GT(MeasureSeconds(WriteFile(writer_, "/a/shared", "new")), 10);
+}
+
 TEST_F(WriterConfirmationTest, ResponsesOfOneShardConfirmTheWritersOfAll) {
   const InodeId busy_directory = fixture_.GetInodeId("/b");
   ASSERT_NE(GetShard(busy_directory), GetShard(fixture_.GetInodeId("/a")));
