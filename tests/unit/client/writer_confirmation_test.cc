@@ -220,12 +220,15 @@ TEST_P(WriterConfirmationTest, CallWaitsForADeadClientForAtMostFifteenSecondsThr
 TEST_P(WriterConfirmationTest, SuccessorWaitsForTheLeaseOfAServerThatStillWrites) {
   SimulatedProcess& old_server = GetServer();
   const InodeId directory = fixture_.GetInodeId("/a");
+  // Another shard may move too, to balance the load.
+  const SimulatedProcess& successor = cluster_.GetStandbyServer(GetShard(directory));
   Duration last_batch_time{};
   std::optional<Duration> serving_time;
   simulator_.AddTracePointObserver([&](SimulatedProcess& process, std::string_view name) {
     if (name == "shard.batch_acknowledged" && &process == &old_server)
       last_batch_time = simulator_.elapsed();
-    if (name == "shard.serving" && !serving_time) serving_time = simulator_.elapsed();
+    if (name == "shard.serving" && &process == &successor && !serving_time)
+      serving_time = simulator_.elapsed();
   });
   TaskScope load;
   load.Spawn([&]() -> Task<> {
