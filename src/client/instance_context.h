@@ -4,7 +4,7 @@
 #include "client/epoch_gate.h"
 #include "client/synchronous_commits.h"
 #include "map/map_follower.h"
-#include "map/reachability/silence_reporter.h"
+#include "map/reachability/loss_reporter.h"
 #include "protocol/hybrid_clock.h"
 #include "rpc/rpc_client.h"
 #include "stream/storage_client.h"
@@ -33,6 +33,7 @@ struct InstanceContext {
   ActivityCounters activity{runtime};
   MapFollower map_follower;
   SilenceReporter silence_reporter{rpc, map_follower};
+  LossReporter loss_reporter{rpc, map_follower.map(), silence_reporter};
   EpochGate gate{map_follower, rpc.instance_id()};
   StorageClient storage{rpc, map_follower};
   HybridClock clock{runtime};

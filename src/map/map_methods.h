@@ -31,7 +31,7 @@ inline constexpr Method<pb::GetBackupRecordsRequest, pb::BackupRecords> kGetBack
 inline constexpr Method<pb::GetMapSummaryRequest, pb::MapSummary> kGetMapSummary{
     {105, "GetMapSummary", Role::kServer}};
 
-// Served by every metadata server. See LinkMonitor.
+// Served by every metadata server and storage node. See LinkMonitor.
 inline constexpr Method<pb::ProbeLinkRequest, pb::ProbeLinkResponse> kProbeLink{
     {150, "ProbeLink", kAnyRole, Priority::kUrgent}};
 

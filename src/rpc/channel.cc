@@ -46,11 +46,12 @@ void Channel::Call::Complete(Result<Frame> result) {
   completed.NotifyAll();
 }
 
-Channel::Channel(Runtime& runtime, const Keyring& keyring, Address address,
+Channel::Channel(Runtime& runtime, const Keyring& keyring, Address address, Address relay_address,
                  std::move_only_function<void(bool)> on_close)
     : runtime_(runtime),
       keyring_(keyring),
       address_(std::move(address)),
+      relay_address_(std::move(relay_address)),
       on_close_(std::move(on_close)),
       last_call_time_(runtime.GetTime()) {
   kChannelCount.Add(1);
@@ -102,7 +103,7 @@ Task<> Channel::CloseOnError(Task<Status> task) {
 
 Task<Status> Channel::ConnectAndReceive() {
   CO_ASSIGN_OR_RETURN(AuthenticatedConnection opened,
-                      co_await ConnectToServer(runtime_, keyring_, address_));
+                      co_await ConnectToServer(runtime_, keyring_, address_, relay_address_));
   auto& [connection, ciphers] = opened;
   TaskScope scope;
   scope.Spawn(CloseOnError(SendRequests(*connection, FrameWriter(std::move(ciphers.requests)))));
@@ -181,8 +182,8 @@ Task<> Channel::RunProbe() {
 
 Task<> Channel::WaitUntilReplaceable(uint64_t call_id) {
   while (call_id <= last_sent_call_id_ && calls_.contains(call_id) &&
-         !co_await runtime_.RunWithTimeout(ConnectToServer(runtime_, keyring_, address_),
-                                           kProbeTimeout)) {
+         !co_await runtime_.RunWithTimeout(
+             ConnectToServer(runtime_, keyring_, address_, relay_address_), kProbeTimeout)) {
   }
 }
 

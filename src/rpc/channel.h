@@ -49,7 +49,7 @@ class Channel {
   };
 
   // Close calls `on_close`. No call may start afterwards.
-  Channel(Runtime& runtime, const Keyring& keyring, Address address,
+  Channel(Runtime& runtime, const Keyring& keyring, Address address, Address relay_address,
           std::move_only_function<void(bool is_unresponsive)> on_close);
   ~Channel();
 
@@ -90,6 +90,7 @@ class Channel {
   Runtime& runtime_;
   const Keyring& keyring_;
   Address address_;
+  Address relay_address_;  // Empty for a direct connection.
   std::move_only_function<void(bool)> on_close_;
   absl::btree_map<uint64_t, Call*> calls_;  // By call id.
   uint64_t last_call_id_ = 0;

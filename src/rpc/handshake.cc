@@ -4,6 +4,7 @@
 #include <cstring>
 
 #include "rpc/key_exchange.h"
+#include "rpc/tunnel.h"
 
 namespace epochfs {
 namespace {
@@ -210,12 +211,16 @@ Task<Result<ConnectionCiphers>> AuthenticateToServer(Runtime& runtime, const Key
 }
 
 Task<Result<AuthenticatedConnection>> ConnectToServer(Runtime& runtime, Keyring keyring,
-                                                      Address address) {
-  CO_ASSIGN_OR_RETURN(auto connection, co_await runtime.network().Connect(address));
+                                                      Address address, Address relay_address) {
+  const auto connect = [&] {
+    return relay_address.empty() ? runtime.network().Connect(address)
+                                 : ConnectThroughRelay(runtime, keyring, relay_address, address);
+  };
+  CO_ASSIGN_OR_RETURN(auto connection, co_await connect());
   Result<ConnectionCiphers> ciphers = co_await AuthenticateToServer(runtime, keyring, *connection);
   if (HasErrorCode(ciphers, ErrorCode::kVersionMismatch)) {
     keyring.set_requires_encryption(true);
-    CO_ASSIGN_OR_RETURN(connection, co_await runtime.network().Connect(address));
+    CO_ASSIGN_OR_RETURN(connection, co_await connect());
     ciphers = co_await AuthenticateToServer(runtime, keyring, *connection);
   }
   if (!ciphers) co_return std::unexpected(ciphers.error());

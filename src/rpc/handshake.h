@@ -35,8 +35,9 @@ struct AuthenticatedClient {
 
 // All three fail with kUnauthenticated if the keys differ. None has a timeout.
 // KeyState::kRevoked becomes kBlocklisted, and KeyState::kUnknown becomes kUnavailable.
+// Unless `relay_address` is empty, the connection is a tunnel through that server.
 Task<Result<AuthenticatedConnection>> ConnectToServer(Runtime& runtime, Keyring keyring,
-                                                      Address address);
+                                                      Address address, Address relay_address = "");
 // Fails with kVersionMismatch if only the server requires encryption.
 Task<Result<ConnectionCiphers>> AuthenticateToServer(Runtime& runtime, const Keyring& keyring,
                                                      Connection& connection);

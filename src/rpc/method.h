@@ -19,8 +19,8 @@ enum class Priority : uint8_t {
 };
 
 struct MethodInfo {
-  // Part of the wire format. Every server 98-99, map service 100-199, storage 200-299, metadata
-  // 300-399, between shards 400-499, feed 500-599.
+  // Part of the wire format. Tunnels 95-97, every server 98-99, map service 100-199, storage
+  // 200-299, metadata 300-399, between shards 400-499, feed 500-599.
   uint16_t id;
   std::string_view name;
   Role allowed_roles;  // Any other caller gets kNotPermitted.

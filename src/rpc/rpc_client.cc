@@ -62,8 +62,10 @@ class ConnectionPool::Impl {
       entry->second->Close({ErrorCode::kUnavailable, "the connection reached its instance limit"});
     }
     if (channels.size() >= kMaxConnectionCountPerLane) RETURN_IF_ERROR(EvictChannel(channels));
+    const auto relay = relay_addresses_.find(address);
     auto channel = std::make_unique<Channel>(
-        runtime_, keyring_, address, [this, &channels, address, lane](bool is_unresponsive) {
+        runtime_, keyring_, address, relay != relay_addresses_.end() ? relay->second : Address(),
+        [this, &channels, address, lane](bool is_unresponsive) {
           channels.erase(address);
           if (is_unresponsive && lane == Lane::kData) {
             unresponsive_state_expiry_ = runtime_.GetDeadline(kUnresponsiveStateDuration);
@@ -72,6 +74,17 @@ class ConnectionPool::Impl {
     Channel* opened_channel = channels[address] = channel.get();
     channel_tasks_.Spawn([channel = std::move(channel)] { return channel->Run(); });
     return opened_channel;
+  }
+
+  void SetRelay(const Address& address, Address relay_address) {
+    const bool has_changed =
+        relay_address.empty()
+            ? relay_addresses_.erase(address) > 0
+            : relay_addresses_.insert_or_assign(address, std::move(relay_address)).second;
+    for (ChannelMap& channels : channels_by_lane_) {
+      if (const auto entry = channels.find(address); has_changed && entry != channels.end())
+        entry->second->Close({ErrorCode::kUnavailable, "the route to the server has changed"});
+    }
   }
 
  private:
@@ -95,6 +108,7 @@ class ConnectionPool::Impl {
   Runtime& runtime_;
   Keyring keyring_;
   std::array<ChannelMap, kLaneCount> channels_by_lane_;
+  absl::flat_hash_map<Address, Address> relay_addresses_;
   LatencyMonitor data_calls_;
   TimePoint unresponsive_state_expiry_;
   TaskScope channel_tasks_;  // Each task owns its channel.
@@ -115,6 +129,10 @@ Duration ConnectionPool::GetDataCallDelay() const {
 
 bool ConnectionPool::HasUnresponsiveDataServer() const {
   return impl_->HasUnresponsiveDataServer();
+}
+
+void ConnectionPool::SetRelay(const Address& address, Address relay_address) {
+  impl_->SetRelay(address, std::move(relay_address));
 }
 
 Task<Status> ConnectionPool::Call(const Identity& identity, const MethodInfo& method,

@@ -58,6 +58,10 @@ class ConnectionPool {
   // True if a server on Lane::kData has recently missed a probe. An overloaded one answers probes.
   bool HasUnresponsiveDataServer() const;
 
+  // Makes later connections to `address` tunnels through the server at `relay_address`, or direct
+  // if that is empty. A change between the two kinds fails the pending calls with kUnavailable.
+  void SetRelay(const Address& address, Address relay_address);
+
   // See RpcClient::Call.
   Task<Status> Call(const Identity& identity, const MethodInfo& method, const Address& address,
                     const google::protobuf::MessageLite& request,

@@ -5,6 +5,7 @@
 #include "map/key_policy.h"
 #include "map/map_relay.h"
 #include "map/map_summary.h"
+#include "map/reachability/event_loop_monitor.h"
 #include "map/server_ping.h"
 #include "map/stored_feature_level.h"
 #include "runtime/backoff.h"
@@ -50,6 +51,7 @@ class NodeInstance {
     co_await summary_file_.Load();
     // Committed ranges are readable from here on, even while the map service is unavailable.
     RegisterProbeMethod(server_, rpc_);
+    event_loop_.RegisterProbeMethod(server_);
     relay_.RegisterMethods(server_);
     backup_mirror_.RegisterMethods(server_);
     service_.RegisterMethods(server_);
@@ -387,6 +389,7 @@ class NodeInstance {
   RpcClient rpc_{connections_};
   MapServiceClient map_client_{connections_, server_options_.map_addresses};
   MapFollower follower_{rpc_, {.source_addresses = server_options_.map_addresses}};
+  EventLoopMonitor event_loop_{runtime_};
   MapRelay relay_{runtime_, follower_.history()};
   MapSummaryFile summary_file_{follower_, server_options_.data_directory,
                                /*should_list_nodes=*/false};

@@ -70,10 +70,10 @@ def drop_packets(
 
 
 def drop_random_packets(
-    cluster: Cluster, group_id: int, loss_percent: int
+    cluster: Cluster, group_id: int, loss_percent: int, destination_names: Sequence[str] = ()
 ) -> AbstractContextManager[None]:
-    """Drop `loss_percent` of the packets that `group_id` sends to the cluster's host."""
-    condition = make_sender_condition(cluster, group_id, destination_names=())
+    """Drop `loss_percent` of the packets that drop_packets would drop."""
+    condition = make_sender_condition(cluster, group_id, destination_names)
     return drop_matching_packets(f"{condition} numgen random mod 100 lt {loss_percent}")
 
 

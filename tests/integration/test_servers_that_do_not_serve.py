@@ -13,10 +13,12 @@ from pathlib import Path
 import pytest
 
 from checker.partition import (
+    MOUNT_GROUP_ID,
     drop_matching_packets,
     drop_packets,
     drop_random_packets,
     make_sender_condition,
+    mount_with_group_id,
     restart_with_group_ids,
 )
 from checker.scenario import Scenario, check_promises, enable_audit_trace
@@ -207,3 +209,36 @@ def test_active_server_and_standby_without_storage(cluster: Cluster) -> None:
             faults.enter_context(drop_packets(cluster, group_ids[name], storage_names))
         for name in names:
             wait_for_exclusion(cluster, scenario, "server_unreachable", name)
+
+
+@pytest.mark.parametrize("peers", ["storage", "clients"])
+def test_packet_loss_towards_one_kind_of_peer(cluster: Cluster, peers: str) -> None:
+    group_ids = restart_with_group_ids(cluster)
+    with check_every_shard(cluster) as scenario:
+        active, _ = get_servers(cluster)
+        if peers == "storage":
+            group_id, names = group_ids[active], cluster.list_node_names("storage")
+        else:
+            group_id, names = os.getgid(), [active]
+        with drop_random_packets(cluster, group_id, LOSS_PERCENT, names):
+            wait_for_exclusion(cluster, scenario, "packet_loss", active)
+
+
+def test_server_that_only_one_client_cannot_reach(cluster: Cluster) -> None:
+    with check_promises(cluster, [mount_with_group_id(cluster)]) as scenario:
+        active, _ = get_servers(cluster)
+        with drop_packets(cluster, MOUNT_GROUP_ID, [active]):
+            start_time = time.monotonic()
+            (scenario.mounts[0] / "relayed").write_text("content")
+            print(f"max_stall_s={time.monotonic() - start_time:.1f}")
+            wait_until(
+                lambda: any(
+                    f"{active} does not answer clients" in problem["message"]
+                    for problem in cluster.get_status()["problems"]
+                ),
+                f"status reports that a client cannot reach {active}",
+            )
+            scenario.recorder.wait_for_progress()
+        status = cluster.get_status()
+        assert status["recent_evictions"] == []
+        assert status["shards"][0]["server"] == active

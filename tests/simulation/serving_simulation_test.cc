@@ -266,6 +266,76 @@ TEST_P(ServingTest, OneClientMovesNoShard) {
   EXPECT_EQ(cluster.CountTakeovers(), 0);
 }
 
+TEST_P(ServingTest, OneClientReachesASilentServerThroughAnother) {
+  LoadedCluster cluster(GetParam());
+  SimulatedProcess& server = cluster.GetActiveServer();
+  SimulatedProcess& client = cluster.GetClientProcess(0);
+  GetParam() % 2 == 0 ? cluster.network().Block(client, server)
+                      : cluster.network().Block(server, client);
+  cluster.simulator().RunFor(1min);
+  EXPECT_THAT(cluster.ListProblems(),
+              Contains(HasSubstr(server.name() + " does not answer clients on " + client.name())));
+  EXPECT_EQ(cluster.simulator().GetTracePointCount("client.calls_relayed"), 1);
+  EXPECT_EQ(cluster.CountTakeovers(), 0);
+  cluster.network().Heal();
+  cluster.simulator().RunFor(5s);
+  cluster.ExpectBoundedStalls();
+  cluster.ExpectRecovery();
+}
+
+TEST_P(ServingTest, ClientReplacesARelayThatFails) {
+  LoadedCluster cluster(GetParam());
+  SimulatedProcess& server = cluster.GetActiveServer();
+  cluster.network().Partition(cluster.GetClientProcess(0), server);
+  cluster.simulator().RunFor(10s);
+  for (SimulatedProcess* relay : cluster.cluster().metadata_servers()) {
+    if (relay == &server) continue;
+    relay->CutPower();
+    cluster.simulator().RunFor(20s);
+    relay->Restart();
+    cluster.simulator().RunFor(10s);
+  }
+  EXPECT_GE(cluster.simulator().GetTracePointCount("client.calls_relayed"), 2);
+  cluster.ExpectBoundedStalls();
+}
+
+TEST_P(ServingTest, ShardLeavesAServerThatLosesPacketsOnlyToStorageNodes) {
+  LoadedCluster cluster(GetParam());
+  SimulatedProcess& server = cluster.GetActiveServer();
+  for (const SimulatedProcess* node : cluster.cluster().nodes())
+    cluster.network().SetPathFaults(server, *node, {.loss_probability = 0.2});
+  cluster.ExpectLastingExclusion(server, "packet_loss");
+  cluster.ExpectBoundedStalls();
+  cluster.network().ClearPathFaults();
+  cluster.ExpectRecovery();
+}
+
+TEST_P(ServingTest, ShardLeavesAServerThatLosesPacketsOnlyToClients) {
+  LoadedCluster cluster(GetParam(), /*server_count=*/5, /*client_count=*/8);
+  SimulatedProcess& server = cluster.GetActiveServer();
+  for (size_t index = 0; index < cluster.clients().size(); ++index)
+    cluster.network().SetPathFaults(server, cluster.GetClientProcess(index),
+                                    {.loss_probability = 0.2});
+  cluster.simulator().RunFor(kMaxStall);  // No call stalls, so the evidence may take longer.
+  cluster.ExpectLastingExclusion(server, "packet_loss");
+  cluster.ExpectBoundedStalls();
+  cluster.network().ClearPathFaults();
+  cluster.ExpectRecovery();
+}
+
+TEST_P(ServingTest, PacketLossOfOneClientOrTwoStorageNodesMovesNoShard) {
+  LoadedCluster cluster(GetParam());
+  SimulatedProcess& server = cluster.GetActiveServer();
+  cluster.network().SetPathFaults(server, cluster.GetClientProcess(0), {.loss_probability = 0.3});
+  for (size_t index = 0; index < 2; ++index)
+    cluster.network().SetPathFaults(server, *cluster.cluster().nodes()[index],
+                                    {.loss_probability = 0.3});
+  cluster.simulator().RunFor(1min);
+  EXPECT_THAT(cluster.ListProblems(),
+              Contains(HasSubstr("to or from clients on " + cluster.GetClientProcess(0).name())));
+  EXPECT_EQ(cluster.CountTakeovers(), 0);
+}
+
 TEST_P(ServingTest, ClientsThatAreCutOffFromAllServersMoveNoShard) {
   LoadedCluster cluster(GetParam());
   for (const size_t index : {0, 1, 2}) cluster.network().Isolate(cluster.GetClientProcess(index));
@@ -340,7 +410,7 @@ TEST_P(ServingTest, ShardLeavesASuccessorThatCannotReadItsJournal) {
   const Duration start_time = simulator.elapsed();
   fixture.ExpectSuccess({MakeFile("/after")});
   EXPECT_NE(&fixture.cluster().GetActiveServer(ShardId{0}), first_successor);
-  EXPECT_LT(simulator.elapsed() - start_time, 40s);
+  EXPECT_LT(ToSeconds(simulator.elapsed() - start_time), ToSeconds(kMaxStall));
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, ServingTest,

@@ -187,6 +187,7 @@ Task<Result<CallStamp>> ShardSession::CallUntilAnswered(
         co_await CallWithQueuedReleases(method, request, header, response, kCallTimeout);
     if (status) {
       apply_header(stamp.start_time);
+      context_.loss_reporter.RecordCall(shard_id_, stamp.start_time);
       co_return stamp;
     }
     if (!ShouldRetry(status)) co_return std::unexpected(status.error());

@@ -6,9 +6,12 @@
 namespace epochfs {
 namespace {
 
-constexpr Duration kComplaintLifetime = kProbeRetryInterval * 5 / 2;
 // The leader needs to know only whether there are several.
 constexpr size_t kMaxClientHostCount = 2;
+
+Duration GetComplaintLifetime(bool is_packet_loss) {
+  return (is_packet_loss ? kLossReportInterval : kProbeRetryInterval) * 5 / 2;
+}
 
 }  // namespace
 
@@ -33,7 +36,8 @@ Status ComplaintCollector::RecordReport(const CallContext& context,
                      "the map has no metadata server with server_name={:.100}",
                      request.server_name());
   }
-  Complaints& complaints = complaints_by_server_name_[request.server_name()];
+  const bool is_packet_loss = request.is_about_packet_loss();
+  Complaints& complaints = complaints_[{request.server_name(), is_packet_loss}];
   if (request.has_answered()) {
     complaints.erase(context.instance_id);
     return {};
@@ -41,7 +45,8 @@ Status ComplaintCollector::RecordReport(const CallContext& context,
   const TimePoint now = runtime_.GetTime();
   const auto [entry, is_new] = complaints.try_emplace(context.instance_id);
   Complaint& complaint = entry->second;
-  if (is_new || now - complaint.last_time > kComplaintLifetime) complaint.first_time = now;
+  if (is_new || now - complaint.last_time > GetComplaintLifetime(is_packet_loss))
+    complaint.first_time = now;
   complaint.last_time = now;
   complaint.host = context.peer_host;
   return {};
@@ -51,9 +56,10 @@ void ComplaintCollector::FillReport(pb::ReachabilityReport& report) {
   for (std::string& host : server_.ListPeerHosts(Role::kClient, kMaxClientHostCount))
     report.add_client_hosts(std::move(host));
   const TimePoint now = runtime_.GetTime();
-  for (auto& [server_name, complaints] : complaints_by_server_name_) {
+  for (auto& [key, complaints] : complaints_) {
+    const auto& [server_name, is_packet_loss] = key;
     absl::erase_if(complaints, [&](const Complaints::value_type& entry) {
-      return now - entry.second.last_time > kComplaintLifetime;
+      return now - entry.second.last_time > GetComplaintLifetime(is_packet_loss);
     });
     if (complaints.empty()) continue;
     const auto get_silence = [](const Complaints::value_type& entry) {
@@ -64,7 +70,8 @@ void ComplaintCollector::FillReport(pb::ReachabilityReport& report) {
       complaint.set_server_name(server_name);
       complaint.set_instance_id(ToInteger(entry.first));
       complaint.set_host(entry.second.host);
-      complaint.set_silence_ms(get_silence(entry) / 1ms);
+      complaint.set_has_packet_loss(is_packet_loss);
+      if (!is_packet_loss) complaint.set_silence_ms(get_silence(entry) / 1ms);
     };
     const auto& longest = *std::ranges::max_element(complaints, {}, get_silence);
     add_complaint(longest);

@@ -9,7 +9,7 @@
 namespace epochfs {
 
 // Receives the reports of the clients' SilenceReporters on a metadata server, and reduces them to
-// the two strongest complaints about each other server.
+// the two strongest complaints of each kind about each other server.
 //
 // A silence is measured between a client's reports. So it covers only time in which that client
 // reached this server, and a client that has been cut off from all servers accuses none.
@@ -34,7 +34,8 @@ class ComplaintCollector {
   Runtime& runtime_;
   const ClusterMap& map_;
   const RpcServer& server_;
-  absl::btree_map<std::string, Complaints> complaints_by_server_name_;
+  // By the server's name, and whether they are about packet loss.
+  absl::btree_map<std::pair<std::string, bool>, Complaints> complaints_;
 };
 
 }  // namespace epochfs

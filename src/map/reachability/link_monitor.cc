@@ -1,15 +1,9 @@
 #include "map/reachability/link_monitor.h"
 
-#include "map/map_methods.h"
-
 namespace epochfs {
 namespace {
 
 constexpr Duration kTickInterval = 100ms;
-constexpr Duration kMinEventLoopDelay = 30ms;
-// Linux retransmits after at least 200 ms.
-constexpr Duration kMinLateRoundTrip = 190ms;
-constexpr Duration kSampleLifetime = 10s;
 constexpr Duration kSlowProbeInterval = 1s;
 constexpr int kMaxProbesPerSecond = 200;
 
@@ -22,35 +16,27 @@ LinkMonitor::LinkMonitor(Runtime& runtime, const Keyring& keyring, const Cluster
       map_(map),
       server_name_(std::move(server_name)),
       tick_time_(runtime.GetTime()),
-      delay_end_time_(tick_time_),
       fast_probe_end_time_(tick_time_) {
-  server.Register(
-      kProbeLink,
-      [this](CallContext& context, pb::ProbeLinkRequest&) -> Task<Result<pb::ProbeLinkResponse>> {
-        if (!context.payload.empty()) context.response_payload = {std::move(context.payload)};
-        pb::ProbeLinkResponse response;
-        response.set_uninterrupted_ms(std::min<Duration>(GetUninterruptedDuration(), 1h) / 1ms);
-        co_return response;
-      });
+  event_loop_.RegisterProbeMethod(server);
   ticks_.Spawn(RunTicks());
 }
 
-void LinkMonitor::FillReport(pb::ReachabilityReport& report) const {
+void LinkMonitor::FillReport(pb::ReachabilityReport& report) {
   for (const auto& [name, link] : links_) {
-    const auto late_count = std::ranges::count(link.samples, true, &Sample::is_late);
-    if (late_count == 0 && link.silence < kProbeRetryInterval) continue;
-    pb::LinkReport& link_report = *report.add_links();
+    pb::LinkReport link_report;
     link_report.set_server_name(name);
     link_report.set_silence_ms(link.silence / 1ms);
-    link_report.set_probe_count(link.samples.size());
-    link_report.set_late_probe_count(late_count);
+    link_report.set_probe_count(link.samples.probe_count());
+    link_report.set_late_probe_count(link.samples.CountLateProbes());
+    if (name.empty()) storage_loss_probe_.FillReport(link_report);
+    if (link_report.late_probe_count() > 0 || link.silence >= kProbeRetryInterval)
+      *report.add_links() = std::move(link_report);
   }
 }
 
 Task<> LinkMonitor::RunTicks() {
   while (true) {
     co_await runtime_.Sleep(kTickInterval);
-    if (GetUninterruptedDuration() == 0s) delay_end_time_ = runtime_.GetTime();
     tick_time_ = runtime_.GetTime();
     std::erase_if(links_, [&](const auto& entry) {
       return !entry.first.empty() && !map_.metadata_servers().contains(entry.first);
@@ -65,8 +51,7 @@ Task<> LinkMonitor::RunTicks() {
 
 void LinkMonitor::UpdateLink(const std::string& name, bool is_up) {
   Link& link = links_[name];
-  while (!link.samples.empty() && tick_time_ - link.samples.front().time > kSampleLifetime)
-    link.samples.pop_front();
+  link.samples.RemoveOldSamples(tick_time_);
   if (!is_up) {
     link.probe.Cancel();
     link.pool.reset();
@@ -92,12 +77,10 @@ Task<> LinkMonitor::ProbeLink(std::string name, Link& link) {
   const ProbeAnswer answer = co_await ProbeUntilAnswered(*link.pool, send_probe);
   const TimePoint now = runtime_.GetTime();
   const Duration round_trip = now - link.probe_start_time;
-  const bool is_late =
-      round_trip >= kMinLateRoundTrip &&
-      round_trip < std::min(answer.uninterrupted_duration, GetUninterruptedDuration());
+  const bool is_late = event_loop_.IsAnswerLate(round_trip, answer.uninterrupted_duration);
   link.silence = {};
-  link.samples.push_back({.time = now, .is_late = is_late});
-  if (is_late) fast_probe_end_time_ = now + kSampleLifetime;
+  if (!name.empty()) link.samples.AddSample(now, is_late);
+  if (is_late) fast_probe_end_time_ = now + ProbeSamples::kLifetime;
   // Late storage nodes are replaced, because they may be the cause. A connection to a server stays
   // unless it may be dead, because a handshake makes a starved server's next answer later still.
   if (name.empty() ? round_trip >= kMinLateRoundTrip : answer.is_from_new_connection)
@@ -107,11 +90,6 @@ Task<> LinkMonitor::ProbeLink(std::string name, Link& link) {
 Duration LinkMonitor::GetProbeInterval() const {
   const Duration interval = tick_time_ < fast_probe_end_time_ ? 0s : kSlowProbeInterval;
   return std::max(interval, Duration(1s) * std::ssize(links_) / kMaxProbesPerSecond);
-}
-
-Duration LinkMonitor::GetUninterruptedDuration() const {
-  const TimePoint now = runtime_.GetTime();
-  return now - tick_time_ >= kTickInterval + kMinEventLoopDelay ? 0s : now - delay_end_time_;
 }
 
 }  // namespace epochfs

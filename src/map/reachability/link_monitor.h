@@ -1,10 +1,10 @@
 #pragma once
 
-#include <deque>
 #include <map>
 
 #include "map/cluster_map.h"
 #include "map/reachability/link_probe.h"
+#include "map/reachability/storage_loss_probe.h"
 #include "map/reachability/storage_probe.h"
 #include "proto/map_service.pb.h"
 #include "rpc/rpc_server.h"
@@ -21,18 +21,14 @@ class LinkMonitor {
               std::string server_name);
 
   // Fills `links`.
-  void FillReport(pb::ReachabilityReport& report) const;
+  void FillReport(pb::ReachabilityReport& report);
 
  private:
-  struct Sample {
-    TimePoint time;
-    bool is_late = false;
-  };
   struct Link {
     std::optional<ConnectionPool> pool;
     Duration silence{};  // Counted in ticks, so a pause of this process adds little.
     TimePoint probe_start_time = TimePoint::min();
-    std::deque<Sample> samples;
+    ProbeSamples samples;  // Empty for the storage nodes.
     TaskScope probe;
   };
 
@@ -41,16 +37,16 @@ class LinkMonitor {
   void UpdateLink(const std::string& name, bool is_up);
   Task<> ProbeLink(std::string name, Link& link);
   Duration GetProbeInterval() const;
-  Duration GetUninterruptedDuration() const;
 
   Runtime& runtime_;
   const Keyring& keyring_;
   const ClusterMap& map_;
   std::string server_name_;
   TimePoint tick_time_;
-  TimePoint delay_end_time_;       // Of the latest delay of the event loop.
   TimePoint fast_probe_end_time_;  // Until then, a late probe makes all probes frequent.
   StorageProbe storage_probe_{runtime_, map_};
+  EventLoopMonitor event_loop_{runtime_};
+  StorageLossProbe storage_loss_probe_{runtime_, keyring_, map_, event_loop_};
   std::map<std::string, Link> links_;
   TaskScope ticks_;
 };

@@ -4,6 +4,14 @@
 
 namespace epochfs {
 
+void ProbeSamples::RemoveOldSamples(TimePoint now) {
+  while (!samples_.empty() && now - samples_.front().time > kLifetime) samples_.pop_front();
+}
+
+uint32_t ProbeSamples::CountLateProbes() const {
+  return std::ranges::count(samples_, true, &Sample::is_late);
+}
+
 CallOptions MakeProbeOptions() {
   constexpr size_t kPaddingBytes = 9000;
   return {.timeout = kProbeAttemptTimeout,
@@ -16,6 +24,16 @@ Task<std::optional<ProbeAnswer>> SendLinkProbe(ConnectionPool& pool, Address add
   if (response) co_return ProbeAnswer{.uninterrupted_duration = response->uninterrupted_ms() * 1ms};
   if (IsTransientError(response.error().code)) co_return std::nullopt;
   co_return ProbeAnswer{};
+}
+
+Task<std::optional<bool>> SendTimedProbe(ConnectionPool& pool, Address address,
+                                         EventLoopMonitor& event_loop) {
+  const TimePoint start_time = pool.runtime().GetTime();
+  const auto response =
+      co_await RpcClient(pool).Call(kProbeLink, address, {}, {.timeout = kProbeAttemptTimeout});
+  if (!response) co_return std::nullopt;
+  co_return event_loop.IsAnswerLate(pool.runtime().GetTime() - start_time,
+                                    response->uninterrupted_ms() * 1ms);
 }
 
 Task<ProbeAnswer> ProbeUntilAnswered(ConnectionPool& pool, ProbeSender send_probe) {

@@ -2,15 +2,41 @@
 // connection can fail.
 #pragma once
 
+#include <deque>
 #include <functional>
 #include <optional>
 
+#include "map/reachability/event_loop_monitor.h"
 #include "rpc/rpc_client.h"
 
 namespace epochfs {
 
 inline constexpr Duration kProbeRetryInterval = 1s;
 inline constexpr Duration kProbeAttemptTimeout = 5s;
+inline constexpr Duration kLossReportInterval = 10s;  // Of a client.
+// Linux retransmits after at least 200 ms.
+inline constexpr Duration kMinLateRoundTrip = 190ms;
+// A link loses packets if this many of its recent probes are late, and a tenth of all.
+inline constexpr uint32_t kLateProbeCountLimit = 6;
+
+// The answered probes of one link in the last kLifetime.
+class ProbeSamples {
+ public:
+  static constexpr Duration kLifetime = 10s;
+
+  void AddSample(TimePoint time, bool is_late) { samples_.push_back({time, is_late}); }
+  void RemoveOldSamples(TimePoint now);
+  uint32_t probe_count() const { return samples_.size(); }
+  uint32_t CountLateProbes() const;
+
+ private:
+  struct Sample {
+    TimePoint time;
+    bool is_late = false;
+  };
+
+  std::deque<Sample> samples_;
+};
 
 struct ProbeAnswer {
   // The time since the server's event loop was last delayed, or 0 if that is unknown.
@@ -27,6 +53,11 @@ CallOptions MakeProbeOptions();
 
 // Sends kProbeLink. A refusal of the method or of the key is an answer too.
 Task<std::optional<ProbeAnswer>> SendLinkProbe(ConnectionPool& pool, Address address);
+
+// Sends a small kProbeLink. Returns whether its answer was late, or nullopt without one. The first
+// call for a connection includes the handshake, so its result is no sample.
+Task<std::optional<bool>> SendTimedProbe(ConnectionPool& pool, Address address,
+                                         EventLoopMonitor& event_loop);
 
 // Makes an attempt on `pool`, and after each kProbeRetryInterval another one on a new connection.
 // The attempts overlap, so that lost packets rarely fail all of them. Returns the first answer.

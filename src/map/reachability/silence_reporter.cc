@@ -1,5 +1,7 @@
 #include "map/reachability/silence_reporter.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include "map/map_methods.h"
 #include "map/reachability/link_probe.h"
 
@@ -8,10 +10,20 @@ namespace {
 
 // Bounds the probes that an overloaded server gets from each client.
 constexpr Duration kMinCheckInterval = 2s;
+// Longer than the detection of a server that has failed for everyone.
+constexpr Duration kRelayDelay = 3s;
+constexpr Duration kRelayProbeTimeout = 2s;
 
 const pb::MetadataServerInfo* FindUpServer(const ClusterMap& map, const std::string& name) {
   const auto entry = map.metadata_servers().find(name);
   return entry != map.metadata_servers().end() && entry->second.is_up() ? &entry->second : nullptr;
+}
+
+pb::ReportSilentServerRequest MakeReport(const std::string& server_name, bool has_answered) {
+  pb::ReportSilentServerRequest request;
+  request.set_server_name(server_name);
+  request.set_has_answered(has_answered);
+  return request;
 }
 
 }  // namespace
@@ -36,13 +48,17 @@ Task<> SilenceReporter::RunCheck(std::string server_name, Check& check) {
   };
   co_await RunUntil(ProbeUntilAnswered(rpc_.pool(), send_probe), SendReports(server_name, check));
   check.is_silent = false;
-  if (!check.collector_address.empty()) co_await SendReport(server_name, check);
+  if (!check.collector_address.empty())
+    co_await SendReport(check.collector_address, MakeReport(server_name, /*has_answered=*/true));
   check.collector_address.clear();
   co_await rpc_.runtime().Sleep(kMinCheckInterval);
 }
 
 Task<> SilenceReporter::SendReports(std::string server_name, Check& check) {
   Runtime& runtime = rpc_.runtime();
+  TaskScope relay;
+  if (const pb::MetadataServerInfo* server = FindUpServer(map_, server_name))
+    relay.Spawn(RelayCalls(server_name, server->address()));
   TimePoint report_time = runtime.GetDeadline(kProbeRetryInterval);
   while (true) {
     co_await runtime.Sleep(std::max(report_time - runtime.GetTime(), 0ns));
@@ -50,26 +66,50 @@ Task<> SilenceReporter::SendReports(std::string server_name, Check& check) {
     report_time = runtime.GetDeadline(kProbeRetryInterval);
     check.is_silent = true;
     // A collector measures the silence from its first report, so the reports stay with one.
-    if (check.collector_address.empty()) check.collector_address = ChooseCollector();
+    if (check.collector_address.empty()) check.collector_address = ChooseOtherServer(server_name);
     if (check.collector_address.empty()) continue;
     runtime.ReachTracePoint("client.silent_server_reported");
-    if (!co_await SendReport(server_name, check)) check.collector_address.clear();
+    if (!co_await SendReport(check.collector_address,
+                             MakeReport(server_name, /*has_answered=*/false)))
+      check.collector_address.clear();
   }
 }
 
-Address SilenceReporter::ChooseCollector() const {
+Task<> SilenceReporter::RelayCalls(std::string server_name, Address address) {
+  Runtime& runtime = rpc_.runtime();
+  ConnectionPool& pool = rpc_.pool();
+  co_await runtime.Sleep(kRelayDelay);
+  const absl::Cleanup end_relaying = [&] { pool.SetRelay(address, ""); };
+  for (;; co_await runtime.Sleep(kProbeRetryInterval)) {
+    const Address relay_address = ChooseOtherServer(server_name);
+    if (relay_address.empty()) continue;
+    {
+      ConnectionPool trial_pool(runtime, pool.keyring());
+      trial_pool.SetRelay(address, relay_address);
+      const auto answer =
+          co_await runtime.RunWithTimeout(SendLinkProbe(trial_pool, address), kRelayProbeTimeout);
+      if (!answer || !*answer) continue;
+    }
+    LOG(kWarning, "metadata server {} does not answer; reaching it through {}", server_name,
+        relay_address);
+    runtime.ReachTracePoint("client.calls_relayed");
+    pool.SetRelay(address, relay_address);
+    while (co_await SendLinkProbe(pool, address)) co_await runtime.Sleep(kRelayProbeTimeout);
+  }
+}
+
+Address SilenceReporter::ChooseOtherServer(const std::string& excluded_name) const {
   std::vector<Address> addresses;
   for (const auto& [name, server] : map_.metadata_servers()) {
-    if (server.is_up() && !IsSilent(name)) addresses.push_back(server.address());
+    if (server.is_up() && name != excluded_name && !IsSilent(name))
+      addresses.push_back(server.address());
   }
   return addresses.empty() ? Address() : addresses[rpc_.runtime().GetRandom(addresses.size())];
 }
 
-Task<bool> SilenceReporter::SendReport(std::string server_name, const Check& check) {
-  pb::ReportSilentServerRequest request;
-  request.set_server_name(std::move(server_name));
-  request.set_has_answered(!check.is_silent);
-  const auto response = co_await rpc_.Call(kReportSilentServer, check.collector_address, request,
+Task<bool> SilenceReporter::SendReport(Address collector_address,
+                                       pb::ReportSilentServerRequest request) {
+  const auto response = co_await rpc_.Call(kReportSilentServer, collector_address, request,
                                            {.timeout = kProbeRetryInterval});
   co_return response.has_value();
 }

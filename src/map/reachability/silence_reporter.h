@@ -8,7 +8,8 @@ namespace epochfs {
 
 // A client's evidence against metadata servers. It probes a server whose answer is late. For as
 // long as that server is up in the map but silent, it tells another metadata server every second,
-// whose ComplaintCollector passes a summary to the map leader.
+// whose ComplaintCollector passes a summary to the map leader. One client cannot move a shard, so
+// meanwhile its calls use a tunnel through another metadata server, if that reaches the silent one.
 class SilenceReporter {
  public:
   SilenceReporter(RpcClient rpc, const MapFollower& map_follower)
@@ -18,6 +19,9 @@ class SilenceReporter {
   void CheckShard(ShardId shard_id);
   // True while a probe of the server has been unanswered for kProbeRetryInterval.
   bool IsSilent(const std::string& server_name) const;
+  // Returns an empty address if no server but `excluded_name` may be reachable.
+  Address ChooseOtherServer(const std::string& excluded_name) const;
+  Task<bool> SendReport(Address collector_address, pb::ReportSilentServerRequest request);
 
  private:
   struct Check {
@@ -29,9 +33,8 @@ class SilenceReporter {
   Task<> RunCheck(std::string server_name, Check& check);
   // Returns once the server is down.
   Task<> SendReports(std::string server_name, Check& check);
-  // Returns an empty address if no other server may be reachable.
-  Address ChooseCollector() const;
-  Task<bool> SendReport(std::string server_name, const Check& check);
+  // Keeps a tunnel to `address` in use until it is cancelled.
+  Task<> RelayCalls(std::string server_name, Address address);
 
   RpcClient rpc_;
   const ClusterMap& map_;

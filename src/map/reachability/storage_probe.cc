@@ -1,5 +1,7 @@
 #include "map/reachability/storage_probe.h"
 
+#include <absl/container/btree_set.h>
+
 #include <algorithm>
 
 #include "rpc/ping_method.h"
@@ -15,6 +17,14 @@ size_t GetRequiredAnswerCount(size_t domain_count) {
   return std::max<size_t>(kReplicaCount, domain_count - (kReplicaCount - 1));
 }
 
+// A refusal of the method or of the key is an answer too.
+Task<bool> PingNode(RpcClient rpc, Address address, Duration timeout) {
+  CallOptions options = MakeProbeOptions();
+  options.timeout = timeout;
+  const auto response = co_await rpc.Call(kPing, address, {}, std::move(options));
+  co_return response || !IsTransientError(response.error().code);
+}
+
 }  // namespace
 
 Task<std::optional<ProbeAnswer>> StorageProbe::PingNodes(ConnectionPool& pool,
@@ -26,8 +36,7 @@ Task<std::optional<ProbeAnswer>> StorageProbe::PingNodes(ConnectionPool& pool,
   Condition ping_ended;
   size_t pending_count = node_ids_by_domain_.size();
   const auto ping_node = [&](Address address) -> Task<> {
-    const auto response = co_await rpc.Call(kPing, address, {}, MakeProbeOptions());
-    if (response || !IsTransientError(response.error().code)) ++answer_count;
+    if (co_await PingNode(rpc, std::move(address), kProbeAttemptTimeout)) ++answer_count;
     --pending_count;
     ping_ended.NotifyAll();
   };
@@ -57,6 +66,37 @@ void StorageProbe::UpdateSample(bool should_keep_nodes) {
     if (!is_up || (!should_keep_nodes && !candidates.empty()))
       node_id = candidates[runtime_.GetRandom(candidates.size())];
   }
+}
+
+Task<bool> ReachesMetadataGroups(RpcClient rpc, const ClusterMap& map) {
+  constexpr Duration kPingTimeout = 2s;
+  absl::btree_set<NodeId> member_ids;
+  for (const ReplicaGroup& group : map.groups(PoolId::kMetadata))
+    member_ids.insert(group.node_ids.begin(), group.node_ids.end());
+  absl::btree_set<NodeId> silent_ids;
+  const auto ping_node = [&](NodeId node_id, Address address) -> Task<> {
+    if (!co_await PingNode(rpc, std::move(address), kPingTimeout)) silent_ids.insert(node_id);
+  };
+  TaskScope pings;
+  for (const NodeId node_id : member_ids) {
+    if (const pb::NodeInfo* node = map.FindNode(node_id); node != nullptr && node->is_up())
+      pings.Spawn(ping_node(node_id, node->address()));
+  }
+  co_await pings.Join();
+
+  bool has_writable_group = false;
+  bool reaches_writable_group = false;
+  for (const ReplicaGroup& group : map.groups(PoolId::kMetadata)) {
+    const size_t silent_count = std::ranges::count_if(group.node_ids, [&](NodeId node_id) {
+      const pb::NodeInfo* node = map.FindNode(node_id);
+      return silent_ids.contains(node_id) && node != nullptr && node->is_up() &&
+             group.HasTrustedMember(node_id);
+    });
+    if (silent_count > 0 && silent_count >= map.CountAvailableReplicas(group)) co_return false;
+    has_writable_group |= map.IsGroupWritable(group);
+    reaches_writable_group |= map.IsGroupWritable(group) && silent_count == 0;
+  }
+  co_return reaches_writable_group || !has_writable_group;
 }
 
 }  // namespace epochfs

@@ -26,4 +26,8 @@ class StorageProbe {
   std::map<std::string, NodeId> node_ids_by_domain_;
 };
 
+// Pings every member of the metadata pool's groups. Returns false if this process reaches no
+// replica of a group that the map shows as readable, or no whole group although one is writable.
+Task<bool> ReachesMetadataGroups(RpcClient rpc, const ClusterMap& map);
+
 }  // namespace epochfs

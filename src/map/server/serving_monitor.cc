@@ -44,6 +44,12 @@ std::optional<pb::HealthProblem> DescribeFinding(Symptom symptom, const std::str
     case Symptom::kPacketLoss:
       return make_problem(pb::HealthProblem::PACKET_LOSS,
                           "loses or delays packets to or from " + others);
+    case Symptom::kStoragePacketLoss:
+      return make_problem(pb::HealthProblem::PACKET_LOSS,
+                          "loses or delays packets to or from the storage nodes");
+    case Symptom::kClientPacketLoss:
+      return make_problem(pb::HealthProblem::PACKET_LOSS,
+                          "loses or delays packets to or from clients on " + others);
     case Symptom::kStalledShard:
       return std::nullopt;  // The shard's own problem names it.
   }
@@ -63,6 +69,8 @@ std::string_view DescribeSymptom(Symptom symptom) {
     case Symptom::kUnreachablePeers:
       return "its server is cut off from other metadata servers";
     case Symptom::kPacketLoss:
+    case Symptom::kStoragePacketLoss:
+    case Symptom::kClientPacketLoss:
       return "its server loses packets";
     case Symptom::kStalledShard:
       return "its journal has stalled";
@@ -180,7 +188,8 @@ ServingMonitor::Evidence ServingMonitor::CollectEvidence(const ClusterMap& map,
       evidence.servers[*accused_index].clients.push_back(
           {.instance_id = InstanceId{complaint.instance_id()},
            .host = complaint.host(),
-           .silence = complaint.silence_ms() * 1ms});
+           .silence = complaint.silence_ms() * 1ms,
+           .has_packet_loss = complaint.has_packet_loss()});
     }
   }
   evidence.has_one_client_host = client_hosts.size() <= 1;
@@ -194,8 +203,9 @@ void ServingMonitor::ApplyVerdict(const Evidence& evidence, size_t index, Verdic
   for (const auto& [symptom, peer_indexes] : verdict.findings) {
     absl::btree_set<std::string> others;
     for (const size_t peer_index : peer_indexes) others.insert(evidence.names[peer_index]);
-    if (symptom == Symptom::kUnreachableForClients) {
-      for (const ClientEvidence& client : evidence.servers[index].clients)
+    for (const ClientEvidence& client : evidence.servers[index].clients) {
+      if (symptom ==
+          (client.has_packet_loss ? Symptom::kClientPacketLoss : Symptom::kUnreachableForClients))
         others.insert(client.host);
     }
     std::optional<pb::HealthProblem> problem = DescribeFinding(symptom, name, JoinNames(others));

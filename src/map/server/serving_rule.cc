@@ -5,11 +5,12 @@
 #include <algorithm>
 #include <tuple>
 
+#include "map/reachability/link_probe.h"
+
 namespace epochfs {
 namespace {
 
 constexpr double kSuspectSeverity = 0.5;
-constexpr double kLateProbeCountLimit = 6;
 constexpr double kLateProbeRatioLimit = 0.1;
 
 using Servers = std::span<const ServerEvidence>;
@@ -56,10 +57,23 @@ Blames BlameByOwnStall(Servers servers, auto get_stall) {
   return blames;
 }
 
-Blames BlameByClients(Servers servers, bool has_one_client_host) {
-  const auto get_severity = [](const ClientEvidence& client) {
-    return GetRatio(client.silence, kSilenceLimit);
-  };
+double GetClientSilenceSeverity(const ClientEvidence& client) {
+  return GetRatio(client.silence, kSilenceLimit);
+}
+
+double GetClientLossSeverity(const ClientEvidence& client) {
+  return client.has_packet_loss ? 1 : 0;
+}
+
+Blames BlameByStorageLoss(Servers servers) {
+  Blames blames;
+  for (const ServerEvidence& server : servers)
+    blames.push_back({.severity = GetLossSeverity(server.storage)});
+  return blames;
+}
+
+Blames BlameByClients(Servers servers, bool has_one_client_host,
+                      double (*get_severity)(const ClientEvidence&)) {
   const auto are_independent = [&](const ClientEvidence& first, const ClientEvidence& second) {
     return first.instance_id != second.instance_id &&
            (has_one_client_host || first.host != second.host);
@@ -181,11 +195,16 @@ std::vector<Verdict> JudgeServers(Servers servers, bool has_one_client_host) {
               BlameByOwnStall(servers, [](const auto& server) { return server.storage.silence; }),
               CountAllButOne(count), verdicts);
   // The remaining servers must be able to carry all shards, so links exclude at most half.
-  ApplyBlames(Symptom::kUnreachableForClients, BlameByClients(servers, has_one_client_host),
+  ApplyBlames(Symptom::kUnreachableForClients,
+              BlameByClients(servers, has_one_client_host, GetClientSilenceSeverity),
               (count + 1) / 2, verdicts);
   ApplyBlames(Symptom::kUnreachablePeers, BlameByLinks(servers, verdicts, GetSilenceSeverity),
               (count + 1) / 2, verdicts);
   ApplyBlames(Symptom::kPacketLoss, BlameByLinks(servers, verdicts, GetLossSeverity), count / 2,
+              verdicts);
+  ApplyBlames(Symptom::kStoragePacketLoss, BlameByStorageLoss(servers), count / 2, verdicts);
+  ApplyBlames(Symptom::kClientPacketLoss,
+              BlameByClients(servers, has_one_client_host, GetClientLossSeverity), count / 2,
               verdicts);
   // If the shards on all servers stall, storage is at fault and a failover is useless.
   const size_t active_count = std::ranges::count_if(

@@ -28,9 +28,15 @@ enum class Symptom : uint8_t {
   kUnreachableStorage,
   kUnreachableForClients,
   kUnreachablePeers,
-  kPacketLoss,
+  kPacketLoss,  // To other metadata servers.
+  kStoragePacketLoss,
+  kClientPacketLoss,
   kStalledShard,
 };
+
+constexpr bool IsPacketLoss(std::optional<Symptom> symptom) {
+  return symptom >= Symptom::kPacketLoss && symptom <= Symptom::kClientPacketLoss;
+}
 
 struct LinkEvidence {
   Duration silence{};
@@ -47,6 +53,7 @@ struct ClientEvidence {
   InstanceId instance_id{};
   std::string host;
   Duration silence{};
+  bool has_packet_loss = false;
 };
 
 struct ServerEvidence {
@@ -57,7 +64,7 @@ struct ServerEvidence {
   std::optional<Duration> shard_stall;  // The longest of its active shards, if it has any.
   LinkEvidence storage;
   std::vector<PeerEvidence> peers;      // Its own probes.
-  std::vector<ClientEvidence> clients;  // Those that cannot reach it.
+  std::vector<ClientEvidence> clients;  // Those that cannot reach it, or lose packets to it.
 };
 
 enum class ServerHealth : uint8_t { kHealthy, kSuspect, kFaulty };

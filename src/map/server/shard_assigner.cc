@@ -177,7 +177,7 @@ std::optional<Symptom> ShardAssigner::FindFault(const pb::ShardAssignment& shard
   if (fault == Symptom::kStalledShard &&
       (report == nullptr || GetShardStall(*report) < kStallLimit))
     return std::nullopt;
-  if (fault == Symptom::kPacketLoss &&
+  if (IsPacketLoss(fault) &&
       shard_states_[shard.shard_id()].lossy_move_hold_down.IsRunning(detector_.observed_time())) {
     return std::nullopt;
   }
@@ -262,7 +262,7 @@ void ShardAssigner::FailOver(const pb::ShardAssignment& shard, std::optional<Sym
       (fault && serving_.GetFitness(successor->name()) >= Fitness::kSuspect))
     return;
   runtime_.ReachTracePoint("map.shard_failover");
-  if (fault == Symptom::kPacketLoss) state.lossy_move_hold_down.Restart(now);
+  if (IsPacketLoss(fault)) state.lossy_move_hold_down.Restart(now);
   SetActive(shard, *successor, fault ? DescribeSymptom(*fault) : "its server is down");
 }
 

@@ -2,6 +2,7 @@
 
 #include <absl/cleanup/cleanup.h>
 
+#include "map/reachability/storage_probe.h"
 #include "runtime/backoff.h"
 #include "runtime/wait_for_first.h"
 #include "shard/journal/journal_rollback.h"
@@ -14,7 +15,8 @@ namespace {
 
 // Allows the clocks of two servers to differ in rate by 5%.
 constexpr Duration kLeaseWaitDuration = kShardLeaseDuration * 21 / 20;
-// Recovery of a long journal is no stall: another failover would only start it again.
+// Recovery of a long journal is no stall: another failover would only start it again. That does not
+// apply while this server cannot reach storage nodes that the map shows as up.
 constexpr Duration kRecoveryGracePeriod = 20s;
 
 const LatencyHistogram kTakeoverLatency("epochfs_shard_takeover_seconds",
@@ -61,9 +63,10 @@ Task<Status> ShardActivation::Run() {
 }
 
 Task<Status> ShardActivation::TakeOver() {
+  TaskScope background_tasks;
+  background_tasks.Spawn(CheckStorageReachability());
   // Most of a standby's write buffer is flushed while the recovery waits for the network.
-  TaskScope early_flush;
-  early_flush.Spawn([this]() -> Task<> { std::ignore = co_await replica_.Flush(); });
+  background_tasks.Spawn([this]() -> Task<> { std::ignore = co_await replica_.Flush(); });
   CO_ASSIGN_OR_RETURN(PreviousWriter previous_writer,
                       co_await manifest_.TakeOver([this](pb::ShardImage image) {
                         return SalvageJournal(writer_, rpc_, replica_, std::move(image));
@@ -110,6 +113,15 @@ Task<> ShardActivation::MeasureCatchUpStall() {
     const uint64_t progress = replica_.GetCatchUpProgress();
     co_await server_.runtime.Sleep(kInterval);
     catch_up_stall_ = replica_.GetCatchUpProgress() == progress ? catch_up_stall_ + kInterval : 0s;
+  }
+}
+
+Task<> ShardActivation::CheckStorageReachability() {
+  constexpr Duration kInterval = 3s;
+  while (true) {
+    co_await server_.runtime.Sleep(kInterval);
+    ConnectionPool pool(server_.runtime, server_.server_options.keyring);
+    reaches_storage_ = co_await ReachesMetadataGroups(RpcClient(pool), server_.map_follower.map());
   }
 }
 
@@ -194,8 +206,9 @@ void ShardActivation::FillReport(pb::ShardReport& report) const {
   report.set_writer_instance_id(ToInteger(writer_.instance_id()));
   report.set_is_ready(is_serving());
   const Duration takeover_stall = std::max(manifest_.GetRecoveryDuration(), catch_up_stall_);
-  const Duration stall_duration = state_ ? state_->journal.GetPendingDuration()
-                                         : std::max(takeover_stall - kRecoveryGracePeriod, 0ns);
+  const Duration grace_period = reaches_storage_ ? kRecoveryGracePeriod : 0s;
+  const Duration stall_duration =
+      state_ ? state_->journal.GetPendingDuration() : std::max(takeover_stall - grace_period, 0ns);
   report.set_journal_stall_ms(stall_duration / 1ms);
   if (!is_serving()) return;
   state_->checkpointer.FillReport(report);

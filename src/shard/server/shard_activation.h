@@ -38,6 +38,8 @@ class ShardActivation {
   Task<Status> TakeOver();
   Task<Status> CatchUpReplica();
   Task<> MeasureCatchUpStall();
+  // Keeps reaches_storage_ current during a long takeover.
+  Task<> CheckStorageReachability();
   // Sets previous_lease_end_time_.
   Task<> WaitForLeaseEnd(PreviousWriter previous_writer);
   Task<Status> Serve();
@@ -53,6 +55,7 @@ class ShardActivation {
   JournalManifest manifest_{writer_};
   StandbyTracker standby_{server_.runtime, manifest_};
   Duration catch_up_stall_{};  // Since the last read of the journal or the checkpoint.
+  bool reaches_storage_ = true;
   TimePoint previous_lease_end_time_;
   std::string step_durations_;  // Of the takeover, for the log.
   TimePoint step_start_time_ = start_time_;

@@ -13,6 +13,7 @@
 #include "map/reachability/link_monitor.h"
 #include "map/server_ping.h"
 #include "map/stored_feature_level.h"
+#include "rpc/tunnel.h"
 #include "runtime/wait_for_first.h"
 #include "shard/server/disk_probe.h"
 #include "shard/server/shard_host.h"
@@ -235,6 +236,9 @@ class ShardServer {
   LinkMonitor link_monitor_{server_.runtime, server_.server_options.keyring, map_,
                             server_.rpc_server, server_.server_options.name};
   ComplaintCollector complaint_collector_{server_.runtime, map_, server_.rpc_server};
+  TunnelService tunnels_{server_.runtime, server_.rpc_server, [this](const Address& address) {
+                           return std::ranges::count(map_.ListRelayAddresses(), address) > 0;
+                         }};
   std::deque<ShardHost> hosts_;  // Indexed by ShardId.
 };
 

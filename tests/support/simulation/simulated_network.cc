@@ -279,9 +279,9 @@ bool SimulatedNetwork::CanReach(const SimulatedProcess& sender,
            blocked_directions_.contains({&sender, &receiver}));
 }
 
-Duration SimulatedNetwork::DrawLinkDelay(const SimulatedProcess& process) {
-  const auto entry = link_faults_.find(&process);
-  if (entry == link_faults_.end()) return {};
+Duration SimulatedNetwork::DrawLinkDelay(const auto& faults_by_key, const auto& key) {
+  const auto entry = faults_by_key.find(key);
+  if (entry == faults_by_key.end()) return {};
   const LinkFaults& faults = entry->second;
   RandomSource& random = simulator_.random();
   Duration delay = random.DrawDuration({0s, faults.max_extra_latency});
@@ -305,7 +305,9 @@ void SimulatedNetwork::Transmit(Socket& sender) {
     return;
   }
   Duration arrival_time = simulator_.elapsed() + simulator_.random().DrawDuration(latency_);
-  for (const Socket* socket : {&sender, &receiver}) arrival_time += DrawLinkDelay(socket->process);
+  for (const Socket* socket : {&sender, &receiver})
+    arrival_time += DrawLinkDelay(link_faults_, &socket->process);
+  arrival_time += DrawLinkDelay(path_faults_, std::pair(&sender.process, &receiver.process));
   if (!receiver.received_packets.empty()) {
     arrival_time = std::max(arrival_time, receiver.received_packets.back().arrival_time);
   }

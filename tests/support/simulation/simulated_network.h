@@ -31,6 +31,12 @@ class SimulatedNetwork {
     link_faults_[&process] = faults;
   }
   void ClearLinkFaults(const SimulatedProcess& process) { link_faults_.erase(&process); }
+  // Applies only to the writes of `sender` to `receiver`.
+  void SetPathFaults(const SimulatedProcess& sender, const SimulatedProcess& receiver,
+                     LinkFaults faults) {
+    path_faults_[{&sender, &receiver}] = faults;
+  }
+  void ClearPathFaults() { path_faults_.clear(); }
   // A one-way partition. Connecting needs both directions.
   void Block(const SimulatedProcess& sender, const SimulatedProcess& receiver);
   void Unblock(const SimulatedProcess& sender, const SimulatedProcess& receiver);
@@ -60,7 +66,8 @@ class SimulatedNetwork {
   Result<std::unique_ptr<Listener>> Listen(SimulatedProcess& process, Address address);
   Task<Result<std::unique_ptr<Connection>>> Connect(SimulatedProcess& process, Address address);
   bool CanReach(const SimulatedProcess& sender, const SimulatedProcess& receiver) const;
-  Duration DrawLinkDelay(const SimulatedProcess& process);
+  // Returns 0 unless `faults_by_key` has `key`.
+  Duration DrawLinkDelay(const auto& faults_by_key, const auto& key);
   void Transmit(Socket& sender);
   void TransmitAll();
   void DropSockets(const SimulatedProcess& process);
@@ -72,6 +79,7 @@ class SimulatedNetwork {
   std::map<const SimulatedProcess*, uint64_t> sent_byte_counts_;
   std::map<const SimulatedProcess*, uint64_t> write_counts_;
   std::map<const SimulatedProcess*, LinkFaults> link_faults_;
+  std::map<std::pair<const SimulatedProcess*, const SimulatedProcess*>, LinkFaults> path_faults_;
   std::map<Address, SimulatedListener*> listeners_;
   std::map<uint64_t, Socket*> open_sockets_;  // In creation order, for determinism.
   uint64_t next_socket_id_ = 0;

@@ -57,6 +57,9 @@ TEST_F(LockReclaimTest, MutationBeforeTheDecisionWaitsForIt) {
   ASSERT_TRUE(TryLockAndUnlock(MakeLock(kExclusive)));
   WaitForRejoin();
   simulator_.network().Partition(holder_process_, GetServer(0));
+  for (const SimulatedProcess* relay : cluster_.metadata_servers()) {
+    if (relay != &GetServer(0)) simulator_.network().Partition(*relay, GetServer(0));
+  }
   const InodeId directory{RunTask(StatPath(other_, GetDirectory(1))).value().inode()};
   const auto unlink = StartTask(holder_.Unlink(GetSuperuser(), directory, "data"));
   simulator_.RunFor(5s);

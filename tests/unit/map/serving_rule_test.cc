@@ -194,13 +194,29 @@ std::vector<RuleCase> ListLossCases() {
          scenario.AddLink(0, 1, kLossy);
          scenario.servers[1].storage = kLossy;
        }},
-      {"SlowStorage", "....", kSymptom,
+      {"OneServerLosesPacketsToStorage", ".F..", Symptom::kStoragePacketLoss,
        [](Scenario& scenario) { scenario.servers[1].storage = kLossy; }},
+      {"MostServersLosePacketsToStorage", "nnn.", Symptom::kStoragePacketLoss,
+       [](Scenario& scenario) {
+         for (const size_t index : {0, 1, 2}) scenario.servers[index].storage = kLossy;
+       }},
+      {"OneClientHostLosesPackets", ".n..", Symptom::kClientPacketLoss,
+       [](Scenario& scenario) {
+         scenario.servers[1].clients = {
+             {.instance_id = InstanceId{1}, .host = "a", .has_packet_loss = true},
+             {.instance_id = InstanceId{2}, .host = "a", .has_packet_loss = true}};
+       }},
+      {"TwoClientHostsLosePackets", ".F..", Symptom::kClientPacketLoss,
+       [](Scenario& scenario) {
+         scenario.servers[1].clients = {
+             {.instance_id = InstanceId{1}, .host = "a", .has_packet_loss = true},
+             {.instance_id = InstanceId{2}, .host = "b", .has_packet_loss = true}};
+       }},
       {"LossEverywhere", "nnn.", kSymptom,
        [](Scenario& scenario) {
          for (const size_t index : {0, 1, 2, 3}) scenario.AddAllLinks(index, kLossy);
        }},
-      {"LossEverywhereWithTwoServers", "n.", kSymptom,
+      {"LossEverywhereWithTwoServers", "nn", kSymptom,
        [](Scenario& scenario) {
          scenario.AddLink(0, 1, kLossy);
          scenario.servers[0].storage = scenario.servers[1].storage = kLossy;
@@ -224,8 +240,14 @@ TEST_P(ServingRuleTest, GivesTheExpectedVerdicts) {
     verdicts += FormatVerdict(verdict);
     if (verdict.health != ServerHealth::kHealthy)
       EXPECT_EQ(verdict.cause, rule_case.expected_symptom);
-    if (verdicts.back() == 'n' || verdicts.back() == 'F')
-      EXPECT_EQ(verdict.findings.at(0).symptom, rule_case.expected_symptom);
+    if (verdicts.back() == 'n' || verdicts.back() == 'F') {
+      // The first server with such a verdict has the expected one. Others may add the loss to
+      // storage.
+      const Symptom symptom = verdict.findings.at(0).symptom;
+      if (verdicts.find_first_of("nF") + 1 == verdicts.size() ||
+          symptom != Symptom::kStoragePacketLoss)
+        EXPECT_EQ(symptom, rule_case.expected_symptom);
+    }
   }
   EXPECT_EQ(verdicts, rule_case.expected_verdicts);
 }
