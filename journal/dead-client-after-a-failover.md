@@ -44,8 +44,35 @@ A successor also started each lease and eviction timer again, so a failover 11 s
 now stores the silence of each session whose renewal is overdue, and a successor continues from that. A renewal first removes the stored value, and waits for
 that commit. Healthy sessions write nothing.
 
-In the simulator, the file is usable within 15 s if the failover comes 1, 5, 7, 9 or 11 s after the death. At 3 s it takes 16.8 s, which misses the target of 15 s:
-the next poll is not yet overdue, so nothing is stored. Storing every renewal would close that gap, at one row for each session every 2.5 s.
+At first, a silence was stored only once the next poll was overdue, after 3 or 4 s. A failover 3 s after the death then took 16.8 s in the simulator, against a target of 15 s.
+
+| Option | Verdict |
+| --- | --- |
+| Store every renewal | Not built: a row for each session every 2.5 s, 1,600 a second on each shard with 4,000 clients |
+| Count the time without a server, from the end of the old lease | Built. It gains 1.2 s after a silent failure, and nothing after a refused connection. It counts at most 2 s, so that an outage evicts nobody |
+| Store the silence from 1 s on, but only while a call waits for the session | Built first. It bounds each call, but not the time since the death if nobody waits before the failover |
+| The same for every session with a stream or a lock | Chosen. An idle holder costs about four rows in 2.5 s |
+
+Now all six delays of `FailoverDoesNotRestartTheTimersOfADeadClient`, 1 to 11 s, stay below 15 s.
+
+## Open files
+
+A mount's kernel serves the pages and the size of an open file without a request, for the whole lease. So a write to any file from before the takeover waited 12 s for a dead mount.
+Recording open files leaves those of the last 100 ms.
+
+| Option | Verdict |
+| --- | --- |
+| The mount drops the kernel's caches of an unrecorded file after 1.5 s | Not built. A stopped mount's watchdog would have 0.5 s instead of 2 s, and a cached size cannot be dropped at all |
+| Pages wait for the record | Not built. It leaves the size, and needs a second rule for a full pool |
+| Each open waits for its record | Not built: a commit for each file that the main job verifies |
+| A flag for each mount that is opening files | Not built. With 4,000 mounts, a session opens a file every 6 s, so nearly each open would set it |
+| Stored ranges of inode ids, written ahead of the grants in them | Chosen |
+
+All mounts share the range of the newest files, which the background write advances, so reading a file just after its creation waits for nothing. A mount's own range starts as
+one id and grows ninefold, so a scan of 300 older files waits for at most six commits.
+
+**A wrong guess** was that the main job opens only new files. At 40 files/s on eight mounts, 57 grants for 800 files waited for a commit, 51 of them on the shard of the reference files.
+A file that eight clients hold therefore gets one row for all mounts.
 
 ## What failed
 
@@ -61,9 +88,7 @@ the next poll is not yet overdue, so nothing is stored. Storing every renewal wo
 
 ## Limits
 
-A mount's kernel serves the pages and the size of an open file without a request, for the whole lease. So a write to a file
-from before the takeover still waits for every mount that has not reconnected, unless the writer's exclusive stream has
-survived. Recording open files would not suffice: a cut-off mount would also have to drop those kernel caches after 1.5 s
-for a file that it has only just opened.
+A write still waits for a dead mount that never used its file if the file was created in the last 2 s before the fault, or lies inside that mount's range. Nothing that
+is written in the background can tell those from the files that the mount opened in its last 100 ms.
 
 The sessions of 0.2.0, and all sessions at feature level 1, still delay every change.

@@ -10,7 +10,7 @@ operator acted. A stalled shard always went to its standby, so it alternated bet
 | Option | Result |
 | --- | --- |
 | A detector for each symptom | Not built. Each needs its own defence against flapping and against a common cause, and two of them can undo each other's moves |
-| Relay the traffic of a bad link through a third server | Not built. It would also help a lone client, but needs a tunnel in the RPC layer, and does nothing for disks or packet loss |
+| Relay the traffic of a bad link through a third server | Not built for servers: it does nothing for disks or packet loss. [Clients use it](#one-client-host) |
 | Clients report to the map leader | Not built: 4,000 requests a second during the fault |
 | The kernel's retransmission counters as evidence of loss | Not built. They count only one direction, and the simulator has none |
 | Clients report through another metadata server, servers probe each other, and one function judges | Chosen |
@@ -62,6 +62,29 @@ A shorter one would move shards off disks that are only busy.
   fault, and the health was mostly `ok`. A client's probe now fills a jumbo frame. Those between servers stay small, since they are
   periodic, and the limits for packet loss are calibrated for single packets.
 
-## Left open
+## One client host
 
-One client host cannot move a shard, even if it is right. The rule cannot tell it from a host with a broken route.
+One client host cannot move a shard, even if it is right: the rule cannot tell it from a host with a broken route. Its calls waited without a limit.
+
+| Option | Result |
+| --- | --- |
+| Move the shard after a longer silence | Not built. One host with a broken firewall would move every shard in turn |
+| Another server repeats the request under the client's identity | Not built. Revoked keys and the roles of methods would be checked in a second place |
+| A tunnel of bytes, in three calls to another metadata server | Chosen. The handshake runs inside it, so no method changes |
+
+The client switches only after a probe has passed through the tunnel, so an overloaded or dead server causes no reconnections. On real processes the call took 3.8 s.
+Clients that all lose a server also relay until the shard has moved, which shortened that stall from 5.9 to 4.7 s.
+
+## Packet loss towards one kind of peer
+
+Only the links between metadata servers were measured. The storage probe waits for the fastest four of six nodes, which hides 20% loss, and a storage node did not say whether
+its own event loop was delayed. Nodes now answer the same probe as servers, and a server reports the median of five links, so that a lossy rack accuses no server.
+
+A client compares the suspect link with its link to another server. **The first trigger was too rare:** two silence checks in 30 s, each after a call of 0.5 to 1 s. With 20% of the requests
+lost, few calls take that long, and the scenario on real processes took 302 s instead of 54 s. With three calls of 190 ms as the trigger, the shard moved after 9.2 s. The calls must not overlap,
+or every failover would make each client measure the successor.
+
+## A successor that cannot read its journal
+
+The 20 s that a recovery gets keep a shard with an unavailable group from going from server to server. They now apply only if the successor reaches every group that the map shows as
+readable. It pings all nodes for that, but only in a takeover of over 3 s. `ShardLeavesASuccessorThatCannotReadItsJournal` has a limit of 15 s instead of 40 s.

@@ -3,6 +3,7 @@
 import errno
 import json
 import os
+import signal
 import time
 from concurrent.futures import ThreadPoolExecutor
 
@@ -111,6 +112,37 @@ def test_create_after_a_failover_beside_a_dead_client(cluster: Cluster, run_inde
     delay_s = time.monotonic() - start_time
     print(f"unrelated create: delay_s={delay_s:.2f}")
     assert delay_s <= MAX_UNRELATED_DELAY_S
+
+
+def test_dead_client_and_a_failover_under_load(cluster: Cluster, run_index: int) -> None:
+    dead, survivor = cluster.mount(), cluster.mount()
+    mount_paths = ",".join(str(cluster.mount().path) for _ in range(8))
+    (survivor / "older").write_text("content")
+    job = cluster.spawn("bench", "--mounts", mount_paths, "--rate", 556, "--seconds", 15, "--json")
+    wait_for_verified_files(job)
+    server = cluster.get_node(cluster.get_status()["shards"][0]["server"])
+    assert server.pid is not None
+    descriptor = os.open(dead / "log", os.O_WRONLY | os.O_CREAT)
+    os.write(descriptor, b"first")
+    time.sleep(FAULT_DELAY_S)
+    dead.kill()
+    death_time = time.monotonic()
+    time.sleep(1 + 1.5 * run_index)
+    os.kill(server.pid, signal.SIGSTOP)
+    fault_time = time.monotonic()
+    (survivor / "older").write_text("replacement")
+    unrelated_delay_s = time.monotonic() - fault_time
+    with open(survivor / "log", "ab") as file:
+        file.write(b" second")
+    delay_s = time.monotonic() - death_time
+    with pytest.raises(OSError):
+        os.close(descriptor)
+    report = json.loads(job.communicate()[0])
+    print(f"{delay_s=:.1f} {unrelated_delay_s=:.2f} max_ms={report['max_ms']:.0f}")
+    assert job.returncode == 0
+    assert (survivor / "log").read_bytes() == b"first second"
+    assert delay_s <= MAX_DEAD_CLIENT_DELAY_S
+    assert max(unrelated_delay_s, report["max_ms"] / 1000) <= MAX_UNRELATED_DELAY_S
 
 
 def test_quota_overshoot(cluster: Cluster, run_index: int) -> None:

@@ -11,12 +11,24 @@ from pathlib import Path
 import pytest
 
 from checker.audit_checks import AuditChecker
-from checker.faults import OUTAGE_DURATION_S, get_active_node, get_instance_id, interrupt_nodes
+from checker.faults import (
+    OUTAGE_DURATION_S,
+    get_active_node,
+    get_instance_id,
+    has_problem,
+    interrupt_nodes,
+)
 from checker.partition import drop_packets, restart_with_group_ids
 from checker.scenario import Scenario, check_promises, enable_audit_trace, list_audit_paths
 from harness import Cluster, wait_until
 
 ROLES = ("etcd", "map", "metadata", "storage")
+DOWN_CODES = {
+    "etcd": "etcd_member_down",
+    "map": "map_server_down",
+    "metadata": "metadata_server_down",
+    "storage": "node_down",
+}
 RANDOM_FAULT_COUNT = 12
 TRANSACTION_STEPS = (
     "begun", "preparing", "prepared", "deciding", "decided", "committing", "finished", "confirmed"
@@ -95,6 +107,8 @@ def test_node_outage(cluster: Cluster, role: str, fault: str) -> None:
         with interrupt_nodes(cluster, fault, [get_active_node(cluster, role)]):
             time.sleep(OUTAGE_DURATION_S if fault == "pause" else 0)
             scenario.recorder.wait_for_progress(operation_count=200)
+            code = DOWN_CODES[role]
+            wait_until(lambda: has_problem(cluster, code), f"{code} is reported")
 
 
 @pytest.mark.long_scenario
