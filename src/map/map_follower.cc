@@ -144,7 +144,7 @@ Task<Result<pb::MapUpdate>> MapFollower::RequestUpdate(Address source, Duration 
   }
   const bool is_first_snapshot = epoch() == Epoch{} && options_.source == MapSource::kRelays;
   CallOptions options{.timeout = is_first_snapshot ? kFirstReplyTimeout : max_wait + kReplyTimeout};
-  if (options_.source == MapSource::kRelays && !is_first_snapshot && max_wait > 0s) {
+  if (epoch() != Epoch{} && max_wait > 0s) {
     request.set_accepts_partial_responses(true);
     options.on_partial_response = std::bind_front(&MapFollower::ApplyPartialResponse, this);
   }

@@ -88,7 +88,7 @@ pb::SegmentGrant SpareSegments::TakeSpare(const pb::SegmentGrant& spare) {
 
 void SpareSegments::Replenish() {
   if (!request_.empty()) return;
-  DiscardUnusableSpares();
+  if (checked_epoch_ != storage_.GetEpoch() || has_full_nodes()) DiscardUnusableSpares();
   if (grants_.size() < target_count_) RequestReplacement();
 }
 
@@ -111,6 +111,7 @@ std::vector<SegmentId> SpareSegments::GetSegmentIds() const {
 }
 
 void SpareSegments::DiscardUnusableSpares() {
+  checked_epoch_ = storage_.GetEpoch();
   std::erase_if(grants_, [&](const pb::SegmentGrant& grant) {
     if (GetHealth(grant) != SegmentHealth::kUnusable) return false;
     discarded_segments_.push_back(SegmentId{grant.segment_id()});
@@ -138,6 +139,7 @@ Task<Status> SpareSegments::Allocate(bool should_avoid_suspects) {
   CO_ASSIGN_OR_RETURN(auto grants, std::move(allocation));
   if (grants.empty()) co_return MakeError(ErrorCode::kUnavailable, "no segment was granted");
   std::ranges::move(grants, std::back_inserter(grants_));
+  checked_epoch_.reset();
   co_await WaitForGrantEpochs();
   co_return Status{};
 }

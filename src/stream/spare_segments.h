@@ -85,6 +85,7 @@ class SpareSegments {
   Condition& changed_;
   std::vector<NodeId> full_nodes_;
   std::vector<SegmentId> discarded_segments_;
+  std::optional<Epoch> checked_epoch_;  // No spare is unusable because of this epoch's map.
   Status required_status_;
   bool is_pool_full_ = false;
   Backoff optional_backoff_;
