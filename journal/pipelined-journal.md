@@ -17,7 +17,7 @@ From the counters of the five-minute run of 99140f22. A shard sent 147 batches a
 | Of that, inside one node | 1.35 | `storage_append_seconds` |
 
 There is no other serial step. Feed records are in the batch, the standby follows afterwards, checkpoints only change the segment, and a node
-writes its commit copy in parallel. Less than 1% of the batches were hedged.
+writes its commit copy in parallel. About 1% of the batches were hedged.
 
 The guess was that slow storage hosts explain the slow shards. But a shard's latency followed the steal time of **its own host**: 9 to 11 ms at 1%, 12 to 14 at
 about 12%, and 15 to 28 at 20% or more. Each host's packets pass through one thread of a software tunnel, which was 65% busy. So each further batch, which is six packets, also has a price.

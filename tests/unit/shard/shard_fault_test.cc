@@ -1,3 +1,4 @@
+#include "shard/journal/batch_pacer.h"
 #include "shard/server/shard_server.h"
 #include "store_model.h"
 #include "support/shard_cluster_fixture.h"
@@ -142,13 +143,20 @@ TEST(ShardFaultTest, ServerThatCannotReachTheMapServiceIsReplaced) {
 }
 
 TEST(ShardFaultTest, ServerThatCannotReachStorageIsReplaced) {
-  ModelCluster test(1);
-  ASSERT_TRUE(test.RunUntilVerified());
-  for (SimulatedProcess* node : test.cluster.nodes()) {
-    test.simulator.network().Partition(test.cluster.GetActiveServer(kShard), *node);
+  for (const uint64_t seed : GetTestSeeds(3)) {
+    ModelCluster test(seed);
+    ASSERT_TRUE(test.RunUntilVerified());
+    // A successor knows the lease's end only from a batch that was acknowledged after the last
+    // commit of the manifest, and that a later batch reports as acknowledged.
+    ASSERT_TRUE(test.RunUntilTracePoint("shard.checkpoint_committed"));
+    for (size_t count = 0; count <= BatchPacer::kMaxInFlightCount; ++count)
+      ASSERT_TRUE(test.RunUntilTracePoint("shard.batch_acknowledged"));
+    for (SimulatedProcess* node : test.cluster.nodes()) {
+      test.simulator.network().Partition(test.cluster.GetActiveServer(kShard), *node);
+    }
+    ASSERT_TRUE(test.RunUntilTracePoint("shard.lease_already_ended"));
+    ASSERT_TRUE(test.RunUntilVerified());
   }
-  ASSERT_TRUE(test.RunUntilTracePoint("shard.lease_already_ended"));
-  ASSERT_TRUE(test.RunUntilVerified());
 }
 
 TEST(ShardFaultTest, SurvivesPowerLossOfAllNodesAndTheLossOfAllMetadataDisks) {
