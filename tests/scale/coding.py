@@ -13,12 +13,11 @@ from collections import Counter
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing, contextmanager
-from itertools import cycle
 from pathlib import Path
 
 from checker.faults import has_problem
 from harness import Cluster, wait_until
-from scale.periods import format_median, measure_periods
+from scale.periods import format_periods, measure_periods, select_periods
 
 MIB = 1 << 20
 STREAM_COUNT = 8
@@ -31,7 +30,6 @@ TIMEOUT_S = 600
 PERIOD_S = 4
 # The phase of each period. Replicas are released up to 12 s after their encoding.
 CYCLE = ["off"] * 3 + ["start"] * 2 + ["on"] * 4 + ["stop"] * 3
-LATENCY_KEYS = ("p50_ms", "p99_ms", "p999_ms")
 
 
 @contextmanager
@@ -204,12 +202,12 @@ def run_main_job(options: argparse.Namespace) -> None:
         job_options = ("--rate", options.rate)
         periods = measure_periods(cluster, job_options, PERIOD_S, period_count, start_period)
     for phase in ("off", "on"):
-        selected = [period for period, name in zip(periods, cycle(CYCLE)) if name == phase]
+        selected = select_periods(periods, CYCLE, phase)
         totals = sum((period.increases for period in selected), Counter[str]())
         duration_s = PERIOD_S * len(selected)
         print(
             f"main_job coding={phase}",
-            *(format_median(key, [row.report[key] for row in selected]) for key in LATENCY_KEYS),
+            format_periods(selected, ("p50_ms", "p99_ms", "p999_ms")),
             *(
                 f"{name}_mib_per_s={totals[f'storage_{name}_bytes_total'] / MIB / duration_s:.1f}"
                 for name in ("encoded", "disk_read", "disk_written", "compacted")
