@@ -17,7 +17,7 @@ from pathlib import Path
 
 from checker.faults import has_problem
 from harness import Cluster, wait_until
-from scale.periods import format_periods, measure_periods, select_periods
+from scale.periods import Period, format_periods, measure_periods, select_periods
 
 MIB = 1 << 20
 STREAM_COUNT = 8
@@ -201,10 +201,15 @@ def run_main_job(options: argparse.Namespace) -> None:
         period_count = options.cycle_count * len(CYCLE) + CYCLE.index("start")
         job_options = ("--rate", options.rate)
         periods = measure_periods(cluster, job_options, PERIOD_S, period_count, start_period)
-    for phase in ("off", "on"):
-        selected = select_periods(periods, CYCLE, phase)
+    selections: dict[str, list[Period]] = {"off": [], "compacting": []}
+    selections["on"] = select_periods(periods, CYCLE, "on")
+    # The compaction that coding has postponed must not raise the baseline.
+    for period in select_periods(periods, CYCLE, "off"):
+        is_compacting = period.increases["storage_compacted_bytes_total"] > MIB
+        selections["compacting" if is_compacting else "off"].append(period)
+    for phase, selected in selections.items():
         totals = sum((period.increases for period in selected), Counter[str]())
-        duration_s = PERIOD_S * len(selected)
+        duration_s = PERIOD_S * max(len(selected), 1)
         print(
             f"main_job coding={phase}",
             format_periods(selected, ("p50_ms", "p99_ms", "p999_ms")),
@@ -223,7 +228,7 @@ def main() -> int:
     parser.add_argument("--node-count", type=int, default=18)
     parser.add_argument("--size-mib", type=int, default=4096, help="of the large files together")
     parser.add_argument("--rate", type=int, default=1000, help="of the main job, in files/s")
-    parser.add_argument("--cycle-count", type=int, default=4, help="of 48 s each, in `main`")
+    parser.add_argument("--cycle-count", type=int, default=3, help="of 48 s each, in `main`")
     options = parser.parse_args()
     for case in options.cases:
         cases[case](options)
