@@ -108,8 +108,8 @@ check_defect 'a cut after the deletion' snapshots_test '*.CutThatArrivesAfter*' 
   "$cut" 'cuts_.FinishRounds(request.snapshot_id());' ''
 check_defect 'waiting for a client without a limit' snapshots_test '*.LiveClientThatDoesNot*' \
   "$cut" 'CapabilityTable::RevokeGrant(*grant);' '(void)grant;'
-check_defect 'restarting a scan at each retry' snapshots_test '*.RetriesContinueAScan*' \
-  src/metadata/snapshots/snapshot_reader.cc 'snapshot_id, scan_table_)' 'snapshot_id)'
+check_defect 'an unbounded scan in a listing' snapshots_test '*.EachRequestOfAListing*' \
+  src/metadata/snapshots/snapshot_reader.cc 'view.LimitEntryScans();' ''
 check_defect 'deleted rows on an idle shard' snapshots_test '*.IdleShardReturns*' \
   src/shard/server/checkpointer.cc 'if (co_await ShrinkDatabase()) co_return;' ''
 

@@ -30,6 +30,8 @@ inline constexpr Method<pb::LookupRequest, pb::EntryResponse> kSnapshotLookup{
     {360, "SnapshotLookup", metadata_methods::kCallers}};
 inline constexpr Method<pb::GetInodeRequest, pb::InodeResponse> kSnapshotGetInode{
     {361, "SnapshotGetInode", metadata_methods::kCallers}};
+// A request skips a bounded number of other snapshots' entries. If that ends the page, its last
+// entry has no name, and only gives the cookie from which to continue.
 inline constexpr Method<pb::ReadDirectoryRequest, pb::ReadDirectoryResponse> kSnapshotReadDirectory{
     {362, "SnapshotReadDirectory", metadata_methods::kCallers}};
 inline constexpr Method<pb::GetXattrRequest, pb::GetXattrResponse> kSnapshotGetXattr{

@@ -136,6 +136,25 @@ Task<Result<FoundNode>> SnapshotNamespace::Lookup(const Credentials& caller, Nod
   co_return MakeError(ErrorCode::kNotFound, "name={:?} does not exist", name);
 }
 
+Task<Result<pb::ReadDirectoryResponse>> SnapshotNamespace::ReadPartition(
+    pb::ReadDirectoryRequest request) {
+  // A merged page ends with the shortest partition's, so short ones make the others scan again.
+  constexpr int kMinEntryCount = 256;
+  pb::ReadDirectoryResponse page;
+  auto& entries = *page.mutable_entries();
+  while (true) {
+    CO_ASSIGN_OR_RETURN(auto response,
+                        co_await Query(kSnapshotReadDirectory, InodeId{request.inode()}, request));
+    *page.mutable_directory() = std::move(*response.mutable_directory());
+    page.set_is_end(response.is_end());
+    for (pb::DirectoryEntry& entry : *response.mutable_entries()) entries.Add(std::move(entry));
+    if (entries.empty() || !entries.rbegin()->name().empty()) co_return page;
+    request.set_cookie(entries.rbegin()->cookie());
+    entries.RemoveLast();
+    if (entries.size() >= kMinEntryCount) co_return page;
+  }
+}
+
 Task<Result<DirectoryPage>> SnapshotNamespace::ReadDirectory(const Credentials& caller,
                                                              Node directory, uint64_t cookie,
                                                              bool should_prefetch) {
@@ -149,9 +168,7 @@ Task<Result<DirectoryPage>> SnapshotNamespace::ReadDirectory(const Credentials& 
     request.set_should_include_states(should_prefetch && state->splits().empty());
     const auto read_partition =
         [&](pb::ReadDirectoryRequest partition_request) -> Task<Result<pb::ReadDirectoryResponse>> {
-      const InodeId partition{partition_request.inode()};
-      CO_ASSIGN_OR_RETURN(auto response, co_await Query(kSnapshotReadDirectory, partition,
-                                                        std::move(partition_request)));
+      CO_ASSIGN_OR_RETURN(auto response, co_await ReadPartition(std::move(partition_request)));
       for (pb::DirectoryEntry& entry : *response.mutable_entries()) {
         if (entry.has_state()) StoreEntry(directory.inode, entry.name(), entry);
       }

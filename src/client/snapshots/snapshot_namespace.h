@@ -49,6 +49,8 @@ class SnapshotNamespace {
   Task<Result<Response>> Query(const Method<Request, Response>& method, InodeId inode_id,
                                Request request);
   State StoreState(pb::InodeState state);
+  // Returns a page that is not empty unless it is the last.
+  Task<Result<pb::ReadDirectoryResponse>> ReadPartition(pb::ReadDirectoryRequest request);
   void StoreEntry(InodeId directory, std::string_view name, pb::DirectoryEntry& entry);
   Task<Result<InodeId>> FindEntry(const Credentials& caller, InodeId directory,
                                   std::string_view name);

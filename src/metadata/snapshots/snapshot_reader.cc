@@ -32,6 +32,14 @@ Status DescribeSnapshotInode(Transaction& snapshot, pb::StoredInode inode, pb::I
   return DescribeExtents(snapshot, inode.content(), extents_offset, extent_page_size, state);
 }
 
+// Ends a page whose scan has stopped at `unscanned_cookie`. See kSnapshotReadDirectory.
+void AddContinuation(pb::ReadDirectoryResponse& response, uint64_t unscanned_cookie) {
+  auto& entries = *response.mutable_entries();
+  while (!entries.empty() && entries.rbegin()->cookie() == unscanned_cookie) entries.RemoveLast();
+  entries.Add()->set_cookie(unscanned_cookie - 1);
+  response.set_is_end(false);
+}
+
 }  // namespace
 
 template <typename Request, typename Response>
@@ -54,7 +62,8 @@ template <typename Request, typename Response>
 Task<Result<Response>> SnapshotReader::RunQuery(CallContext& call, const Request& request,
                                                 Query<Request, Response> query) {
   const uint64_t snapshot_id = request.header().snapshot_id();
-  SnapshotView view(shard_.runtime, snapshot_id, scan_table_);
+  SnapshotView view(shard_.runtime, snapshot_id);
+  view.LimitEntryScans();
   const auto body = [&](Transaction& transaction, RequestContext& /*context*/, Response& response) {
     return view.Read(transaction, [&](Transaction& snapshot) {
       return (this->*query)(snapshot, request, response);
@@ -62,6 +71,10 @@ Task<Result<Response>> SnapshotReader::RunQuery(CallContext& call, const Request
   };
   Result<Response> result = co_await executor_.ExecuteQuery<Response>(call, request.header(), body);
   if (view.is_cut_missing()) CO_RETURN_IF_ERROR(co_await CheckSnapshotIsDeleted(snapshot_id));
+  if constexpr (std::is_same_v<Response, pb::ReadDirectoryResponse>) {
+    if (const std::optional<uint64_t> cookie = view.unscanned_cookie(); cookie && result)
+      AddContinuation(*result, *cookie);
+  }
   co_return result;
 }
 

@@ -2,7 +2,6 @@
 
 #include "metadata/sessions/request_executor.h"
 #include "metadata/tables/inode_table.h"
-#include "metadata/versions/scan_table.h"
 #include "shard/shard_router.h"
 
 namespace epochfs {
@@ -41,7 +40,6 @@ class SnapshotReader {
   const ShardContext& shard_;
   RequestExecutor& executor_;
   InodeTable inodes_{shard_.runtime};  // Unlike the live table, it has no locks.
-  std::shared_ptr<ScanTable> scan_table_ = std::make_shared<ScanTable>();
 };
 
 }  // namespace epochfs

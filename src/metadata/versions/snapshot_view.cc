@@ -12,6 +12,8 @@ namespace {
 constexpr size_t kRowsPerChunk = 256;
 // Bounds the time for which a scan blocks the shard, and the rows that it pins in the cache.
 constexpr size_t kMaxChunksPerScan = 16;
+// Covers a full page of a listing if at most half of the rows are skipped.
+constexpr size_t kMaxChunksPerLimitedScan = 32;
 
 }  // namespace
 
@@ -45,16 +47,22 @@ class SnapshotView::ViewTransaction final : public ForwardingTransaction {
     const std::optional<Table> undo_table = GetUndoTable(partition.table);
     if (!undo_table) return base().Scan(partition, begin_key, visitor);
     if (GetOwnerCounter(partition) >= first_unissued_id_) return {};
-    const ScanTable::Key key{view_.snapshot_id_, partition.table, partition.owner, begin_key};
-    std::shared_ptr<ScanTable::Scan>& scan = view_.scans_[key];
-    if (!scan) scan = view_.scan_table_->AcquireScan(key, view_.runtime_.GetTime());
-    view_.scan_table_->RetainIfSlow(scan, view_.runtime_.GetTime());
-    ScanTable::Scan& progress = *scan;
+    ScanProgress& progress =
+        view_.scans_
+            .try_emplace({partition.table, partition.owner, std::string(begin_key)},
+                         ScanProgress{.next_key = std::string(begin_key)})
+            .first->second;
     for (size_t index = 0, chunk_count = 0;; ++chunk_count) {
       for (; index < progress.pairs.size(); ++index) {
         if (!visitor(progress.pairs[index].key, progress.pairs[index].value)) return {};
       }
       if (!progress.next_key) return {};
+      if (view_.are_entry_scans_limited_ && partition.table == Table::kDirectoryEntry &&
+          progress.chunk_count >= kMaxChunksPerLimitedScan &&
+          DecodeKey(*progress.next_key) > DecodeKey(begin_key)) {
+        view_.unscanned_cookie_ = DecodeKey(*progress.next_key);
+        return {};
+      }
       if (chunk_count == kMaxChunksPerScan) return Yield();
       const Status status = ReadChunk(partition, *undo_table, *progress.next_key, progress);
       // Only a wait releases the rows that the earlier runs have pinned.
@@ -80,7 +88,7 @@ class SnapshotView::ViewTransaction final : public ForwardingTransaction {
 
   // Merges the next live rows with the next undo rows, as far as both reach.
   Status ReadChunk(Partition partition, Table undo_table, const std::string& begin_key,
-                   ScanTable::Scan& progress) {
+                   ScanProgress& progress) {
     std::map<std::string, std::optional<std::string>, std::less<>> values;
     std::optional<std::string> end_key;
     const Status live_status =
@@ -115,6 +123,7 @@ class SnapshotView::ViewTransaction final : public ForwardingTransaction {
       if (value) progress.pairs.push_back({key, *std::move(value)});
     }
     progress.next_key = std::move(end_key);
+    ++progress.chunk_count;
     return {};
   }
 
@@ -128,6 +137,7 @@ Status SnapshotView::Read(Transaction& transaction, absl::FunctionRef<Status(Tra
   const pb::SnapshotCut* cut =
       preserving == nullptr ? nullptr : preserving->cuts().FindLiveCut(snapshot_id_);
   is_cut_missing_ = cut == nullptr;
+  unscanned_cookie_.reset();
   if (is_cut_missing_)
     return MakeError(ErrorCode::kStale, "snapshot_id={} does not exist", snapshot_id_);
   ViewTransaction view_transaction(*this, transaction, cut->first_unissued_id());

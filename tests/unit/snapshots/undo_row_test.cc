@@ -1,6 +1,7 @@
 // A snapshot never changes, and its deletion leaves nothing.
 #include <ranges>
 
+#include "base/metrics.h"
 #include "runtime/for_each.h"
 #include "unit/snapshots/snapshot_fixture.h"
 
@@ -93,18 +94,25 @@ TEST(UndoScanTest, ListingSkipsAnyNumberOfLaterAndEarlierEntriesWithASmallCache)
   EXPECT_EQ(fixture.ReadSnapshot("after"), after);
 }
 
-TEST(UndoScanTest, RetriesContinueAScanThatOutlastsTheirTimeout) {
-  SnapshotFixture fixture({.shard_count = 1, .metadata = {.memory_budget_bytes = 1 * kMiB}});
-  fixture.ExpectSuccess({MakeFile("/a/first"), MakeFile("/a/second")});
-  const Tree before = fixture.CreateSnapshot("before");
-  fixture.CreateFiles("/a", 12000);
-  fixture.simulator().RunFor(1min);
-  fixture.cluster().GetActiveServer(ShardId{0}).disk().SetLatency({600ms, 600ms});
-  const Duration start_time = fixture.simulator().elapsed();
-  const auto tree = fixture.StartTask(ReadTree(fixture.reader(), "/.snapshots/before"));
-  ASSERT_TRUE(fixture.simulator().RunUntil([&] { return tree->has_value(); }, 2min));
-  EXPECT_EQ(fixture.WaitForResult(tree).value(), before);
-  EXPECT_GT(fixture.simulator().elapsed() - start_time, 10s) << "no request has timed out";
+TEST(UndoScanTest, EachRequestOfAListingSkipsABoundedNumberOfEntries) {
+  SnapshotFixture fixture({.shard_count = 1});
+  std::map<std::string, Tree> trees;
+  fixture.ExpectSuccess({MakeFile("/a/first")});
+  trees["one"] = fixture.CreateSnapshot("one");
+  for (int index = 0; index < 1000; ++index)
+    fixture.ExpectSuccess({MakeFile(fmt::format("/a/old-{}", index))});
+  trees["sparse"] = fixture.CreateSnapshot("sparse");
+  fixture.CreateFiles("/a", 20000);
+  for (const auto& [name, tree] : trees) EXPECT_EQ(fixture.ReadSnapshot(name), tree) << name;
+
+  // A request covers 8,192 rows.
+  const auto count_queries = [&](const std::string& path) {
+    const double initial_count = GetMetricTotals()["epochfs_metadata_queries_total"];
+    EXPECT_OK(fixture.RunTask(ReadTree(fixture.reader(), path)));
+    return GetMetricTotals()["epochfs_metadata_queries_total"] - initial_count;
+  };
+  count_queries("/.snapshots/one/a");  // Caches all but the listing.
+  EXPECT_GE(count_queries("/.snapshots/one/a"), 3);
 }
 
 // Applies random changes, snapshots, deletions and failovers, and compares with the live trees.
