@@ -9,7 +9,7 @@ That p99 is about the median of the 64 KiB files, which are nine commits in sequ
 | --- | --- | --- | --- |
 | Reads to confirm and encode | 4.0, in requests of 2 MiB | 1.05, in requests of 256 KiB | The three replicas compare the checksums in their record headers, and only the encoder reads the payload |
 | Fragment writes | 1.25, back to back | 1.25, spread over the segment's time | Each read and each fragment waits for its own share, instead of one pause per segment |
-| Compaction after the release | 1.1 read and 1.1 written, at full speed | 0.1 to 0.2 each | A container that has reached 50% garbage waits while its segments are being coded |
+| Compaction after the release | 1.1 read and 1.1 written, at full speed | Under 0.1 each meanwhile, and roughly 0.3 a minute after the coding stops | A container that has reached 50% garbage waits while its segments are being coded |
 
 Comparing headers is as strict as before. A payload that differs from its header's checksums is detected damage, and the encoder verifies
 every block that it reads. A damaged payload on another holder no longer delays the coding that replaces it. The encoder's reads also bypass the
@@ -17,3 +17,24 @@ read cache, where cold data had replaced hot files.
 
 **Keeping up.** 556 files/s of 1 MB are 0.9 MiB/s for each of 600 nodes. A busy node encodes up to 2 MiB/s. Each shard had eight attempts
 in flight, so 32 shards could have occupied only 256 of those nodes. The shards together now keep two attempts per node in flight.
+
+## Measurements
+
+`scripts/scale.sh coding /var/tmp main`: 18 nodes on one virtual disk, 32 EPYC vCPUs, and a backlog of 16 MiB segments. One run of the main job
+alternates periods of 4 s. The rates are MiB/s during coding, and the latencies are the median p99 of those periods in ms.
+
+| Variant, files/s | Encoded | Read | Compacted | p99 without, with coding | Steal time |
+| --- | --- | --- | --- | --- | --- |
+| Whole replicas in bursts, 1,000 | 32.5 | 131 | 0 | 59, 160 | 4% |
+| Headers and pacing, 1,000 | 32.6 | 69 | 35.6 | 409, 263 | 24% |
+| Also postponed compaction, 1,000 | 28.5 | 35 | 2.4 | 298, 527 | 28% |
+| The same, 1,000 | 29.5 | 27 | 0.5 | 30.7, 26.0 | 0 |
+| The same, 556 | 28.4 | 32 | 0.9 | 16.8, 16.5 | 0 |
+
+The first three rows ran while the host withheld CPU time, so only their byte counts show each change's own gain. The first had one cycle, which
+ended before any compaction. In the last two, the postponed compaction fell into some periods without coding, and may have raised the baseline.
+The best periods, which had none, were 19.5 against 18.7 ms and 12.6 against 12.9. The script now reports those periods apart, and those without steal time.
+On tmpfs, on a machine with twice as many runnable threads as cores, one cycle at 200 files/s gave 8.2 and 10.2 ms.
+
+**Not changed.** While it releases replicas, a shard writes a checkpoint every 10 s instead of 30. A rate that follows the clients' load was not built:
+the share of commits that meet a background request depends on that request's duty cycle, and not on the load.

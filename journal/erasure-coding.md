@@ -19,6 +19,11 @@ default until the [independent test](#an-independent-test) had failed to lose or
 | When the default applies | In every cluster at level 2; from 10 GiB of file data | The second. The first was tried: an empty cluster of six nodes had 64 coded groups, which reported `groups_degraded` after two losses although they stored nothing, and a cluster that is built node by node retires them for each wider code |
 | Parity in `fsck` | All of it; a sample | One 16 KiB range per stripe. All of it would pass through one host. The nodes verify every checksum, which the encoder computed before it checked the parity |
 
+The design also wanted no coded member to be trusted after a forced restore until every node has reported. That gate was not built, because it cannot
+be complete: the fragments at risk are those that moved after the backup, often to nodes that the restored map does not know. It would also keep
+every stripe untrusted for as long as one node is down. Safety rests on the holders instead, which delete a fragment only once its successor has it.
+The cost is that a read gives `EIO` instead of waiting until such a holder has started.
+
 ## Speed
 
 Unless stated otherwise, these ran with 18 nodes on one loaded machine and one disk, so only large differences count.

@@ -64,6 +64,32 @@ put all clients into synchronous commits again and again, and the failed attempt
 - Removing the shard's `EIO` for a lost cut failed no test at first, because the client reports an entry without an inode in the same way.
   The test now also enters `.snapshots` in a directory of that shard. All 22 defects of `scripts/check-defects.sh` for snapshots are detected.
 
+## Bounds
+
+| Problem | Tried | Result |
+| --- | --- | --- |
+| A listing may have to skip millions of later entries | Retries share the scan's progress on the shard | Removed. A client does not retry while its server answers pings, so the test passed without it |
+| | A request ends after 8,192 rows, with a cookie from which the client continues | Chosen. The whole listing still reads each row of the directory once; avoiding that needs an index of entries for each snapshot |
+| A client renews its lease but never answers round 1 | After 10 s the shard revokes its streams | The timers of revocations evict it, and already stop during faults of the servers. The second attempt succeeds, after about 35 s. A timeout of 3 s would fit the first attempt, but would close the streams of a client that has tens of thousands to commit |
+
+## The cost for the main job
+
+Separate runs differ by more than the limit of 5%, so `scripts/scale.sh snapshots` alternates periods of 4 s within one run. A snapshot costs most in its
+first 10 s, while the job deletes the files that it has.
+
+| Run | Without | Creation | Next 8 or 12 s | Deletion | Loss with one a minute |
+| --- | --- | --- | --- | --- | --- |
+| Two clusters in opposite phases on a busy machine's disk, 32 tasks each: median files/s | 716 | 821 | 706 | 736 | 0.2, 0.8, 1.0, -1.8, 0.1 and 0.9% |
+| Its journal bytes per file | 3,298 | 3,628 | 3,654 | 3,890 | |
+| Its metadata CPU time per file, us | 863 | 809 | 940 | 926 | |
+| 556 files/s on tmpfs: metadata CPU time per file, us | 1,163 | 1,031 | 1,093 | 1,067 | |
+| One saturated cluster on an idle machine's disk, five cycles of 24 s: median files/s | 2,992 | 2,312 | 1,827 | 2,496 | **7.8%** by these medians |
+| Its range | 1,868 to 5,332 | 2,184 to 5,864 | 1,616 to 3,522 | 2,002 to 5,744 | |
+
+The last run misses the limit, and its periods without a snapshot vary by a factor of three. The drop did not appear in two single clusters on the busy machine, one on
+its disk and one on tmpfs, whose rates followed the other load. The suspected cause is not in the shards: retained data makes the nodes extend new container files instead of
+overwriting released ones, which is [slower on that disk](storage-tail-latency.md), and which any growing pool does. Two clusters on one disk share that cost, so the first row may understate it.
+
 ## Independent test
 
 An independent test, by a model, ran real processes on one machine with checkers of its own.
