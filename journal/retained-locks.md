@@ -33,4 +33,4 @@ An independent test, by a model, found no wrong answer in 4,084 handoffs of POSI
 three journal modes kept all of 3,892 commits from two mounts through three evictions and three pauses of 18 s. It did not test blocking requests or partitions, so
 the option stays off by default.
 
-Tests: `RetainedLocksTest`, which compares every answer with a model through failovers, and `test_retained_locks.py`.
+Tests: `RetainedLocksTest`, which compares every answer with a model through failovers, `RetainedLockFaultsTest` for blocking requests and partitions, and `test_retained_locks.py`.

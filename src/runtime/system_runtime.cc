@@ -111,8 +111,7 @@ class LinuxRuntime final : public SystemRuntime {
   WorkerPool workers_{*this, kMaxThreadCountPerPool};
   WorkerPool file_write_workers_{*this, kMaxThreadCountPerPool};
   std::unique_ptr<Network> network_ = CreateTcpNetwork(*this, poller_);
-  std::unique_ptr<Disk> disk_ =
-      CreateLocalDisk(*this, workers_, file_write_workers_, busy_poll_deadline_);
+  std::unique_ptr<Disk> disk_ = CreateLocalDisk(*this, workers_, file_write_workers_);
 };
 
 }  // namespace

@@ -24,39 +24,24 @@ AsyncWriter::~AsyncWriter() {
   if (context_.value_or(0) != 0) syscall(SYS_io_destroy, *context_);
 }
 
-std::optional<AsyncWriter::Method> AsyncWriter::FindDefaultMethod(int file_descriptor) {
+std::optional<AsyncWriter::Medium> AsyncWriter::FindMedium(int file_descriptor) {
   struct statfs file_system{};
   if (fstatfs(file_descriptor, &file_system) != 0) return std::nullopt;
   if (file_system.f_type == EXT4_SUPER_MAGIC || file_system.f_type == XFS_SUPER_MAGIC)
-    return Method::kSyncedWrite;
-  return file_system.f_type == TMPFS_MAGIC ? std::optional(Method::kInMemory) : std::nullopt;
+    return Medium::kDevice;
+  return file_system.f_type == TMPFS_MAGIC ? std::optional(Medium::kMemory) : std::nullopt;
 }
 
 Task<std::optional<int>> AsyncWriter::TryWriteAndSync(int file_descriptor, uint64_t offset,
-                                                      BytesList data, Method method) {
-  const auto descriptor = static_cast<uint32_t>(file_descriptor);
-  // tmpfs refuses RWF_NOWAIT.
-  const int flags = (method == Method::kWriteThenSync ? 0 : RWF_DSYNC) |
-                    (method == Method::kInMemory ? 0 : RWF_NOWAIT);
-  const std::optional<int> error_number =
-      co_await TryRunRequest({.aio_rw_flags = flags,
-                              .aio_lio_opcode = IOCB_CMD_PWRITEV,
-                              .aio_fildes = descriptor,
-                              .aio_offset = static_cast<int64_t>(offset)},
-                             std::move(data));
-  if (method != Method::kWriteThenSync || error_number != 0) co_return error_number;
-  co_return co_await TryRunRequest({.aio_lio_opcode = IOCB_CMD_FDSYNC, .aio_fildes = descriptor},
-                                   /*data=*/{});
-}
-
-Task<std::optional<int>> AsyncWriter::TryRunRequest(iocb request, BytesList data) {
+                                                      BytesList data, Medium medium) {
   if (!context_) CreateContext();
-  request.aio_data = ++last_request_id_;
-  if (*context_ == 0 || !SubmitRequest(request, data)) co_return std::nullopt;
+  const uint64_t write_id = ++last_write_id_;
+  if (*context_ == 0 || !SubmitWrite(file_descriptor, offset, data, medium, write_id)) {
+    co_return std::nullopt;
+  }
   const size_t size = GetTotalSize(data);
   const Completion<int64_t> finished;
-  pending_requests_[request.aio_data] = {.data = std::move(data),
-                                         .on_completion = finished.GetHandler()};
+  pending_writes_[write_id] = {.data = std::move(data), .on_completion = finished.GetHandler()};
   co_await finished.Wait();
   const auto [result] = finished.arguments();
   if (std::cmp_equal(result, size)) co_return 0;
@@ -74,12 +59,19 @@ void AsyncWriter::CreateContext() {
   }
 }
 
-bool AsyncWriter::SubmitRequest(iocb request, const BytesList& data) {
+bool AsyncWriter::SubmitWrite(int file_descriptor, uint64_t offset, const BytesList& data,
+                              Medium medium, uint64_t write_id) {
   const IoVectors vectors = MakeIoVectors(data);
-  if (!vectors.empty()) request.aio_buf = reinterpret_cast<uint64_t>(vectors.data());
-  request.aio_nbytes = vectors.size();
-  request.aio_flags = IOCB_FLAG_RESFD;
-  request.aio_resfd = static_cast<uint32_t>(completion_event_.get());
+  const int nowait_flag = medium == Medium::kDevice ? RWF_NOWAIT : 0;  // tmpfs refuses it.
+  iocb request{.aio_data = write_id,
+               .aio_rw_flags = RWF_DSYNC | nowait_flag,
+               .aio_lio_opcode = IOCB_CMD_PWRITEV,
+               .aio_fildes = static_cast<uint32_t>(file_descriptor),
+               .aio_buf = reinterpret_cast<uint64_t>(vectors.data()),
+               .aio_nbytes = vectors.size(),
+               .aio_offset = static_cast<int64_t>(offset),
+               .aio_flags = IOCB_FLAG_RESFD,
+               .aio_resfd = static_cast<uint32_t>(completion_event_.get())};
   std::array requests{&request};
   return syscall(SYS_io_submit, *context_, requests.size(), requests.data()) == 1;
 }
@@ -98,7 +90,7 @@ Task<> AsyncWriter::ReceiveCompletions() {
       if (count < 0 && errno == EINTR) break;  // Reported only instead of a count of 0.
       CHECK(count >= 0, "io_getevents failed with errno={}", errno);
       for (const io_event& event : std::span(events).first(count)) {
-        pending_requests_.extract(event.data).mapped().on_completion(event.res);
+        pending_writes_.extract(event.data).mapped().on_completion(event.res);
       }
     }
   }

@@ -12,21 +12,17 @@
 
 namespace epochfs {
 
-// Submits synced direct writes from the event loop, with Linux AIO, which saves the wake-ups of a
-// worker thread. See journal/disk-io.md.
+// Submits synced direct overwrites from the event loop, with Linux AIO. The kernel then syncs on
+// the core that handles the disk's interrupt, which saves the wake-ups of a worker thread. See
+// journal/disk-io.md.
 //
 // A submission may wait for the file system's journal, because ext4 updates the file's mtime in
 // spite of RWF_NOWAIT. It also waits for the sync if the device has already finished the write.
 class AsyncWriter {
  public:
-  enum class Method : uint8_t {
-    // One request. The kernel syncs on the core that handles the disk's interrupt.
-    kSyncedWrite,
-    // A write and then a sync, which runs on the caller's core. That is faster if the caller polls,
-    // and otherwise costs another wake-up.
-    kWriteThenSync,
-    // For tmpfs, which has no device to wait for: the submission itself copies the data.
-    kInMemory,
+  enum class Medium : uint8_t {
+    kDevice,  // With a file system that is known to write and sync asynchronously.
+    kMemory,  // tmpfs, which has no device to wait for: the submission itself copies the data.
   };
 
   explicit AsyncWriter(SystemRuntime& runtime) : runtime_(runtime) {}
@@ -34,34 +30,32 @@ class AsyncWriter {
   // Waits for the submitted writes.
   ~AsyncWriter();
 
-  // Returns kSyncedWrite if the file system of `file_descriptor` is known to write and sync
-  // asynchronously, kInMemory for tmpfs, and otherwise nullopt.
-  static std::optional<Method> FindDefaultMethod(int file_descriptor);
+  // Returns nullopt if this class does not support the file system of `file_descriptor`.
+  static std::optional<Medium> FindMedium(int file_descriptor);
 
   // Returns 0 once `data` is durable, or the errno value of a failed write or sync. Returns nullopt
   // if the kernel cannot write all of it without blocking: the caller must then write it again.
-  // `file_descriptor` has O_DIRECT, and stays open until the task ends or is cancelled.
+  // `file_descriptor` has O_DIRECT, and may be closed once the task has started.
   Task<std::optional<int>> TryWriteAndSync(int file_descriptor, uint64_t offset, BytesList data,
-                                           Method method);
+                                           Medium medium = Medium::kDevice);
 
  private:
-  struct PendingRequest {
+  struct PendingWrite {
     BytesList data;  // The device reads it even after the task is cancelled.
     std::move_only_function<void(int64_t result)> on_completion;
   };
 
   void CreateContext();
-  // Fills in the buffers and the completion of `request`. Has the result of TryWriteAndSync.
-  Task<std::optional<int>> TryRunRequest(iocb request, BytesList data);
-  bool SubmitRequest(iocb request, const BytesList& data);
+  bool SubmitWrite(int file_descriptor, uint64_t offset, const BytesList& data, Medium medium,
+                   uint64_t write_id);
   Task<> ReceiveCompletions();
 
   SystemRuntime& runtime_;
   // Created by the first write, because contexts are limited per machine. 0 if that failed.
   std::optional<aio_context_t> context_;
   FileDescriptor completion_event_;
-  uint64_t last_request_id_ = 0;
-  std::map<uint64_t, PendingRequest> pending_requests_;  // By request id.
+  uint64_t last_write_id_ = 0;
+  std::map<uint64_t, PendingWrite> pending_writes_;  // By write id.
   TaskScope tasks_;
 };
 

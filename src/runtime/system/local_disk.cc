@@ -23,7 +23,7 @@ namespace {
 constexpr mode_t kFileMode = 0600;
 // A read up to this size is served on the event loop if the page cache has all of it.
 constexpr size_t kMaxInlineReadSize = 256 * kKiB;
-// A write to tmpfs up to this size takes the event loop less time than two wake-ups.
+// A write to tmpfs up to this size runs on the event loop, which saves two wake-ups.
 constexpr size_t kMaxInlineWriteSize = 256 * kKiB;
 
 // The blocking operations on one file. Pending worker functions share it.
@@ -76,7 +76,7 @@ struct BlockingFile {
   std::string path;
   FileDescriptor descriptor;
   bool is_direct;
-  std::optional<AsyncWriter::Method> async_method;
+  std::optional<AsyncWriter::Medium> async_medium;
   uint64_t initial_size = 0;
   uint64_t inode_number = 0;
 };
@@ -91,7 +91,7 @@ Result<BlockingFile> OpenBlockingFile(const std::string& path, DiskFileOptions o
   if (options.should_create) RETURN_IF_ERROR(SyncParentDirectory(path));
   BlockingFile file{
       .path = path, .descriptor = std::move(descriptor), .is_direct = options.is_direct};
-  if (file.is_direct) file.async_method = AsyncWriter::FindDefaultMethod(file.descriptor.get());
+  if (file.is_direct) file.async_medium = AsyncWriter::FindMedium(file.descriptor.get());
   struct stat attributes{};
   if (fstat(file.descriptor.get(), &attributes) != 0) return MakeSystemError(errno, "stat " + path);
   file.initial_size = attributes.st_size;
@@ -103,15 +103,13 @@ class LocalFile final : public DiskFile {
  public:
   LocalFile(Runtime& runtime, LatencyMonitor& monitor, WorkerPool& read_workers,
             WorkerPool& write_workers, AsyncWriter& async_writer,
-            AsyncWriteBalance& async_write_balance, const TimePoint& busy_poll_deadline,
-            BlockingFile file, bool is_latency_sampled)
+            AsyncWriteBalance& async_write_balance, BlockingFile file, bool is_latency_sampled)
       : runtime_(runtime),
         monitor_(monitor),
         read_workers_(read_workers),
         write_workers_(write_workers),
         async_writer_(async_writer),
         async_write_policy_(async_write_balance),
-        busy_poll_deadline_(busy_poll_deadline),
         file_(std::make_shared<const BlockingFile>(std::move(file))),
         is_latency_sampled_(is_latency_sampled) {}
 
@@ -161,24 +159,17 @@ class LocalFile final : public DiskFile {
   }
 
  private:
-  // Returns nullopt if the write needs a worker.
-  std::optional<AsyncWriter::Method> ChooseAsyncMethod(uint64_t offset, uint64_t end_offset,
-                                                       TimePoint now) const {
-    using enum AsyncWriter::Method;
-    if (!file_->async_method || !async_write_policy_.AllowsAsyncWrite(now)) return std::nullopt;
-    if (file_->async_method == kInMemory)
-      return end_offset - offset <= kMaxInlineWriteSize ? std::optional(kInMemory) : std::nullopt;
-    if (end_offset > known_size_) return std::nullopt;
-    return now < busy_poll_deadline_ ? kWriteThenSync : kSyncedWrite;
-  }
-
   Task<Status> RunSyncedWrite(uint64_t offset, BytesList data) {
     const TimePoint start_time = runtime_.GetTime();
     const uint64_t end_offset = offset + GetTotalSize(data);
     std::optional<int> error_number;
-    if (const auto method = ChooseAsyncMethod(offset, end_offset, start_time)) {
+    const std::optional<AsyncWriter::Medium> medium = file_->async_medium;
+    const bool is_submission_fast = medium == AsyncWriter::Medium::kMemory
+                                        ? end_offset - offset <= kMaxInlineWriteSize
+                                        : end_offset <= known_size_;
+    if (medium && is_submission_fast && async_write_policy_.AllowsAsyncWrite(start_time)) {
       error_number =
-          co_await async_writer_.TryWriteAndSync(file_->descriptor.get(), offset, data, *method);
+          co_await async_writer_.TryWriteAndSync(file_->descriptor.get(), offset, data, *medium);
     }
     if (!error_number) {
       CO_RETURN_IF_ERROR(co_await ComputeOnWorker(
@@ -204,7 +195,6 @@ class LocalFile final : public DiskFile {
   WorkerPool& write_workers_;
   AsyncWriter& async_writer_;
   AsyncWritePolicy async_write_policy_;
-  const TimePoint& busy_poll_deadline_;
   std::shared_ptr<const BlockingFile> file_;
   bool is_latency_sampled_;
   uint64_t known_size_ = file_->initial_size;  // At most the file's size.
@@ -212,12 +202,8 @@ class LocalFile final : public DiskFile {
 
 class LocalDisk final : public Disk {
  public:
-  LocalDisk(SystemRuntime& runtime, WorkerPool& workers, WorkerPool& file_write_workers,
-            const TimePoint& busy_poll_deadline)
-      : runtime_(runtime),
-        workers_(workers),
-        file_write_workers_(file_write_workers),
-        busy_poll_deadline_(busy_poll_deadline) {}
+  LocalDisk(SystemRuntime& runtime, WorkerPool& workers, WorkerPool& file_write_workers)
+      : runtime_(runtime), workers_(workers), file_write_workers_(file_write_workers) {}
 
   Task<Result<std::unique_ptr<DiskFile>>> OpenFile(std::string path,
                                                    DiskFileOptions options) override {
@@ -225,8 +211,8 @@ class LocalDisk final : public Disk {
         BlockingFile file,
         co_await ComputeOnWorker(workers_, std::bind_front(OpenBlockingFile, path, options)));
     co_return std::make_unique<LocalFile>(runtime_, monitor(), workers_, file_write_workers_,
-                                          async_writer_, async_write_balance_, busy_poll_deadline_,
-                                          std::move(file), options.is_latency_sampled);
+                                          async_writer_, async_write_balance_, std::move(file),
+                                          options.is_latency_sampled);
   }
 
   Task<Result<std::string>> ReadFile(std::string path) override {
@@ -286,7 +272,6 @@ class LocalDisk final : public Disk {
   SystemRuntime& runtime_;
   WorkerPool& workers_;
   WorkerPool& file_write_workers_;
-  const TimePoint& busy_poll_deadline_;
   AsyncWriter async_writer_{runtime_};
   AsyncWriteBalance async_write_balance_;
 };
@@ -294,9 +279,8 @@ class LocalDisk final : public Disk {
 }  // namespace
 
 std::unique_ptr<Disk> CreateLocalDisk(SystemRuntime& runtime, WorkerPool& workers,
-                                      WorkerPool& file_write_workers,
-                                      const TimePoint& busy_poll_deadline) {
-  return std::make_unique<LocalDisk>(runtime, workers, file_write_workers, busy_poll_deadline);
+                                      WorkerPool& file_write_workers) {
+  return std::make_unique<LocalDisk>(runtime, workers, file_write_workers);
 }
 
 }  // namespace epochfs

@@ -19,14 +19,14 @@ Bytes MakeBlock(size_t value) {
   return block.Share();
 }
 
-using Method = AsyncWriter::Method;
+using Medium = AsyncWriter::Medium;
 
-class AsyncWriterTest : public testing::TestWithParam<Method> {
+class AsyncWriterTest : public testing::Test {
  protected:
   void SetUp() override {
     ASSERT_OK(ReplaceTextFile(path_, std::string(kBlockCount * kDiskBlockSize, 'z'), 0600));
     file_ = FileDescriptor(open(path_.c_str(), O_RDWR | O_DIRECT));
-    if (AsyncWriter::FindDefaultMethod(file_.get()) != Method::kSyncedWrite)
+    if (AsyncWriter::FindMedium(file_.get()) != Medium::kDevice)
       GTEST_SKIP() << "needs ext4 or XFS";
     if (!runtime_->Run(WriteWithRetries(0, {MakeBlock('z')}))) GTEST_SKIP() << "needs Linux AIO";
   }
@@ -40,7 +40,7 @@ class AsyncWriterTest : public testing::TestWithParam<Method> {
       EXPECT_EQ(pwrite(file_.get(), MakeBlock('z').data(), kDiskBlockSize,
                        (kBlockCount - 1) * kDiskBlockSize),
                 kDiskBlockSize);
-      result = co_await writer_->TryWriteAndSync(file_.get(), offset, data, GetParam());
+      result = co_await writer_->TryWriteAndSync(file_.get(), offset, data);
     }
     co_return result;
   }
@@ -56,7 +56,7 @@ class AsyncWriterTest : public testing::TestWithParam<Method> {
   std::unique_ptr<AsyncWriter> writer_ = std::make_unique<AsyncWriter>(*runtime_);
 };
 
-TEST_P(AsyncWriterTest, CompletesMoreConcurrentWritesThanItsQueueDepth) {
+TEST_F(AsyncWriterTest, CompletesMoreConcurrentWritesThanItsQueueDepth) {
   constexpr size_t kWrittenBlockCount = kBlockCount - 2;
   const auto write_pair = [&](size_t index) -> Task<> {
     BytesList data{MakeBlock(index), MakeBlock(index + 1)};
@@ -70,19 +70,19 @@ TEST_P(AsyncWriterTest, CompletesMoreConcurrentWritesThanItsQueueDepth) {
   }
 }
 
-TEST_P(AsyncWriterTest, ReportsTheErrorOfAFailedWrite) {
+TEST_F(AsyncWriterTest, ReportsTheErrorOfAFailedWrite) {
   EXPECT_EQ(runtime_->Run(WriteWithRetries(
                 0, {Bytes({}, {reinterpret_cast<const char*>(kDiskBlockSize), kDiskBlockSize})})),
             EFAULT);
 }
 
-TEST_P(AsyncWriterTest, RefusesAWriteThatAllocatesBlocks) {
+TEST_F(AsyncWriterTest, RefusesAWriteThatAllocatesBlocks) {
   EXPECT_EQ(runtime_->Run(writer_->TryWriteAndSync(file_.get(), kBlockCount * kDiskBlockSize,
-                                                   {MakeBlock('a')}, GetParam())),
+                                                   {MakeBlock('a')})),
             std::nullopt);
 }
 
-TEST_P(AsyncWriterTest, KeepsTheDataOfACancelledWrite) {
+TEST_F(AsyncWriterTest, KeepsTheDataOfACancelledWrite) {
   auto block = std::make_shared<Bytes>(MakeBlock('a'));
   TaskScope().Spawn(
       [&]() -> Task<> { co_await WriteWithRetries(0, {Bytes(block, block->view())}); });
@@ -92,7 +92,7 @@ TEST_P(AsyncWriterTest, KeepsTheDataOfACancelledWrite) {
 }
 
 // Covers each path of LocalFile: an overwrite, a hole that the kernel refuses, and an extension.
-TEST_P(AsyncWriterTest, DiskFileWritesWhatTheKernelRefuses) {
+TEST_F(AsyncWriterTest, DiskFileWritesWhatTheKernelRefuses) {
   ASSERT_OK_AND_ASSIGN(const auto file,
                        runtime_->Run(runtime_->disk().OpenFile(path_, {.is_direct = true})));
   const std::array block_indexes{size_t{0}, size_t{1}, 2 * kBlockCount, kBlockCount + 1, size_t{2}};
@@ -104,28 +104,13 @@ TEST_P(AsyncWriterTest, DiskFileWritesWhatTheKernelRefuses) {
   }
 }
 
-INSTANTIATE_TEST_SUITE_P(OnDisk, AsyncWriterTest,
-                         testing::Values(Method::kSyncedWrite, Method::kWriteThenSync));
-
-// /dev/null accepts a write, but has no sync operation.
-TEST(AsyncWriterMethodTest, WriteThenSyncDoesNotSucceedWithoutItsSync) {
-  const auto runtime = SystemRuntime::Create();
-  AsyncWriter writer(*runtime);
-  const FileDescriptor file(open("/dev/null", O_WRONLY));
-  const auto write_block = [&](Method method) {
-    return runtime->Run(writer.TryWriteAndSync(file.get(), 0, {MakeBlock('a')}, method));
-  };
-  if (write_block(Method::kSyncedWrite) != 0) GTEST_SKIP() << "needs Linux AIO";
-  EXPECT_EQ(write_block(Method::kWriteThenSync), std::nullopt);
-}
-
-TEST(AsyncWriterMethodTest, ExtendsAFileInMemory) {
+TEST(AsyncWriterInMemoryTest, ExtendsAFile) {
   const auto runtime = SystemRuntime::Create();
   AsyncWriter writer(*runtime);
   const FileDescriptor file(memfd_create("file", MFD_CLOEXEC));
-  ASSERT_EQ(AsyncWriter::FindDefaultMethod(file.get()), Method::kInMemory);
+  ASSERT_EQ(AsyncWriter::FindMedium(file.get()), Medium::kMemory);
   ASSERT_EQ(runtime->Run(writer.TryWriteAndSync(file.get(), kDiskBlockSize, {MakeBlock('a')},
-                                                Method::kInMemory)),
+                                                Medium::kMemory)),
             0);
   EXPECT_EQ(ReadTextFile(fmt::format("/proc/self/fd/{}", file.get())).value(),
             std::string(kDiskBlockSize, '\0') + std::string(kDiskBlockSize, 'a'));
