@@ -59,7 +59,40 @@ One error changes: a cached directory that is renamed onto a file, below a forme
 
 ## Results
 
-A file of the saturated main job now takes 69 requests instead of 162.
+The saturated main job on tmpfs, on an idle 32-vCPU EPYC machine: three alternating runs of 4 s after 3 s, and so without deletions. "Now" is `f8ed0ab8`,
+which also has other changes since 0.2.0. Steal time was at most 0.5%.
+
+| Variant | Files/s | CPU of servers and mounts, ms per file | Create to close: p99, ms | Longest stall, s |
+| --- | --- | --- | --- | --- |
+| 0.2.0 | 1,362; 1,336; 1,360 | 13.5; 13.4; 12.3 | 44; 48; 47 | 1.3; 1.9; 1.8 |
+| Now, without timeouts | 2,318; 2,336; 2,334 | 7.8; 7.6; 7.8 | 36; 35; 34 | 0.55; 0.62; 0.53 |
+| **Now** | 3,116; 3,222; 3,212 | 5.9; 5.7; 5.7 | 40; 41; 38 | 0.65; 0.84; 0.63 |
+| Now, callers that are not root | 2,796; 2,850; 2,730 | 6.4; 6.4; 6.5 | 38; 37; 40 | 0.83; 0.72; 0.71 |
+| 2 mounts on 8 vCPUs: 0.2.0 | 402; 430; 400 | 11.1; 10.3; 10.8 | 127; 122; 209 | 3.8; 4.0; 4.1 |
+| The same, now | 958; 1,132; 1,184 | 5.1; 4.3; 4.1 | 510; 401; 428 | 2.1; 1.8; 1.8 |
+
+The timeouts alone give 38% more files/s for 26% less CPU time. The targets of 3 times the rate, a third of the CPU time and a stall of 0.5 s are missed, at 2.4x, 0.43x
+and 0.65 s; 2 mounts reach 2.8x. Their p99 has tripled. The probable cause is the [gate](directory-lock.md), which moves the wait in the shared directory from readers to creates; that was not confirmed.
+
+| Kernel requests | Before | Now, with entries of 50 ms |
+| --- | --- | --- |
+| A file of the main job | 162 | 69 |
+| A warm import of pandas and SciPy | 111,000 | 31,000 |
+| `ls -lR` of 2,000 files: root; another user | 45,000; 64,000 | 13,000; 20,000 |
+
+Those two jobs were timed only at a load average near 100: the listing took 0.24; 0.45; 0.22 s instead of 0.50; 0.46; 0.70, and the import 4.6; 4.5; 4.3 s
+instead of 4.9; 4.9; 4.8, against 4.4; 4.0; 3.7 on the local disk.
+
+### What is left
+
+| Requests per file | Why they stay |
+| --- | --- |
+| 14 getattrs of a parent that other clients change | The kernel has one cache for a permission check and a `stat`, and a grant on the times would make each `mkdir` wait for every mount |
+| 22 lookups and getattrs of files and missing names | Files have no timeouts |
+| 9 getattrs of a directory that the mount itself changes | The barriers and the gate act on them |
+| 10 opens, flushes and releases | Four are the hidden inode's. A write-only open could save two of those |
+
+The event loop's profile is flat: 9% in replies, 8% in `sendmsg`, 4% in `/proc`, and 60% in user code, of which [a profile](profile-guided-optimization.md) saves little.
 
 ### The stat whose path is read
 

@@ -84,3 +84,15 @@ and half the time for the third, and all three are missed.
 
 A call of 128 KiB takes about 22 us on the local disk here, and a request's two context switches alone take 10 to 20. Calls of 4 KiB took 0.09 to 0.12 s in three later runs, where
 the table answered 92% of them and the kernel had 63% of the mount's samples.
+
+## The limit of one request per read
+
+An in-memory file system that does nothing else, with `direct_io` and six threads on `/dev/fuse`, ran the same jobs three times on an idle 32-vCPU EPYC machine.
+
+| Seconds | Local disk | Its threads block | Its threads poll |
+| --- | --- | --- | --- |
+| One process reads 32 MiB in calls of 4 KiB | 0.015 to 0.020 | 0.28; 0.27; 0.26 | 0.25; 0.24; 0.23 |
+| Six read 512 MiB in calls of 128 KiB | 0.11 to 0.14 | 0.50; 0.47; 0.50 | 0.32; 0.33; 0.33 |
+
+The targets are 0.18 s and 1.2 times the local disk, so both are beyond a file system that answers each read. On another machine of that type, the mount took 0.31 to 0.37 s and 0.41 to 0.46 s.
+Only the page cache needs no request, and it lets a read return half of a write.
