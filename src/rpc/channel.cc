@@ -104,9 +104,10 @@ Task<> Channel::CloseOnError(Task<Status> task) {
 Task<Status> Channel::ConnectAndReceive() {
   CO_ASSIGN_OR_RETURN(AuthenticatedConnection opened,
                       co_await ConnectToServer(runtime_, keyring_, address_, relay_address_));
-  auto& [connection, ciphers] = opened;
+  auto& [connection, ciphers, writer] = opened;
+  writer.set_cipher(std::move(ciphers.requests));
   TaskScope scope;
-  scope.Spawn(CloseOnError(SendRequests(*connection, FrameWriter(std::move(ciphers.requests)))));
+  scope.Spawn(CloseOnError(SendRequests(*connection, std::move(writer))));
   FrameReader reader(*connection, std::move(ciphers.responses));
   while (true) {
     CO_ASSIGN_OR_RETURN(Frame frame, co_await reader.ReadFrame());
@@ -127,7 +128,8 @@ Task<Status> Channel::ConnectAndReceive() {
 
 Task<Status> Channel::SendRequests(Connection& connection, FrameWriter writer) {
   while (true) {
-    while (unsent_control_frames_.empty() && !HasUnsentCalls()) co_await output_added_.Wait();
+    while (writer.size() == 0 && unsent_control_frames_.empty() && !HasUnsentCalls())
+      co_await output_added_.Wait();
     co_await runtime_.WaitForIdle();
     for (const auto& [header, message] : std::exchange(unsent_control_frames_, {})) {
       writer.AddFrame(header, message);

@@ -76,6 +76,8 @@ class FrameWriter {
   explicit FrameWriter(std::optional<FrameCipher> cipher = std::nullopt)
       : cipher_(std::move(cipher)) {}
 
+  // Applies to the frames that are added later.
+  void set_cipher(FrameCipher cipher) { cipher_.emplace(std::move(cipher)); }
   // Copies `message` and small payload buffers, and references the large ones unless it encrypts
   // them. `payload_crc` is the CRC32C of `payload`, if the caller has it.
   void AddFrame(FrameHeader header, std::string_view message = {}, const BytesList& payload = {},

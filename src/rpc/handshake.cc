@@ -186,10 +186,9 @@ class KeyAgreement {
   std::optional<KeyExchange> exchange_;
 };
 
-}  // namespace
-
-Task<Result<ConnectionCiphers>> AuthenticateToServer(Runtime& runtime, const Keyring& keyring,
-                                                     Connection& connection) {
+// Adds the client proof to `writer`, instead of sending it.
+Task<Result<ConnectionCiphers>> AuthenticateServer(Runtime& runtime, const Keyring& keyring,
+                                                   Connection& connection, FrameWriter& writer) {
   const ProtocolVersion version = GetMinVersion(keyring);
   const KeyAgreement agreement(runtime, version);
   const std::string hello = EncodeLabel(keyring.label()) + agreement.public_values();
@@ -205,9 +204,19 @@ Task<Result<ConnectionCiphers>> AuthenticateToServer(Runtime& runtime, const Key
     co_return MakeKeyMismatchError(keyring.label(), connection);
   }
   CO_RETURN_IF_ERROR(CheckKeyState(keyring.label(), static_cast<KeyState>(reply.front())));
-  CO_RETURN_IF_ERROR(co_await SendMessage(connection, version,
-                                          keyring.SignMessage(kClientProofPurpose, transcript)));
+  writer.AddFrame({.protocol_version = version, .type = FrameType::kHandshake},
+                  keyring.SignMessage(kClientProofPurpose, transcript));
   co_return agreement.CreateCiphers(keyring, transcript, challenge);
+}
+
+}  // namespace
+
+Task<Result<ConnectionCiphers>> AuthenticateToServer(Runtime& runtime, const Keyring& keyring,
+                                                     Connection& connection) {
+  FrameWriter writer;
+  auto ciphers = co_await AuthenticateServer(runtime, keyring, connection, writer);
+  if (ciphers) CO_RETURN_IF_ERROR(co_await writer.Flush(connection));
+  co_return ciphers;
 }
 
 Task<Result<AuthenticatedConnection>> ConnectToServer(Runtime& runtime, Keyring keyring,
@@ -217,15 +226,17 @@ Task<Result<AuthenticatedConnection>> ConnectToServer(Runtime& runtime, Keyring 
                                  : ConnectThroughRelay(runtime, keyring, relay_address, address);
   };
   CO_ASSIGN_OR_RETURN(auto connection, co_await connect());
-  Result<ConnectionCiphers> ciphers = co_await AuthenticateToServer(runtime, keyring, *connection);
+  FrameWriter writer;
+  auto ciphers = co_await AuthenticateServer(runtime, keyring, *connection, writer);
   if (HasErrorCode(ciphers, ErrorCode::kVersionMismatch)) {
     keyring.set_requires_encryption(true);
     CO_ASSIGN_OR_RETURN(connection, co_await connect());
-    ciphers = co_await AuthenticateToServer(runtime, keyring, *connection);
+    ciphers = co_await AuthenticateServer(runtime, keyring, *connection, writer);
   }
   if (!ciphers) co_return std::unexpected(ciphers.error());
   co_return AuthenticatedConnection{.connection = std::move(connection),
-                                    .ciphers = *std::move(ciphers)};
+                                    .ciphers = *std::move(ciphers),
+                                    .writer = std::move(writer)};
 }
 
 Task<Result<AuthenticatedClient>> AuthenticateClient(

@@ -26,6 +26,7 @@ struct ConnectionCiphers {
 struct AuthenticatedConnection {
   std::unique_ptr<Connection> connection;
   ConnectionCiphers ciphers;
+  FrameWriter writer;  // Has the client proof, so that it shares a packet with the first request.
 };
 
 struct AuthenticatedClient {
