@@ -9,6 +9,7 @@
 #include <array>
 #include <cerrno>
 #include <map>
+#include <ranges>
 
 namespace epochfs::tree {
 namespace {
@@ -51,6 +52,12 @@ Result<bool> CopyExtendedAttributes(const HostFile& source, const HostFile& dest
   ASSIGN_OR_RETURN(const ExtendedAttributes expected, ReadExtendedAttributes(source));
   ASSIGN_OR_RETURN(const ExtendedAttributes current, ReadExtendedAttributes(destination));
   const std::string path = destination.GetStablePath();
+  if (expected == current) return false;
+  // A `user.` attribute requires write permission. The caller sets the final mode afterwards.
+  if (const mode_t mode = destination.status.st_mode; geteuid() != 0 && (mode & S_IWUSR) == 0) {
+    RETURN_IF_ERROR(
+        CheckSystemCall(chmod(path.c_str(), mode | S_IWUSR), "cannot make the copy writable"));
+  }
   for (const auto& [name, value] : current) {
     // The host's security module labels new files, and refuses the label's removal.
     const bool is_label = name.starts_with(kSecurityPrefix) && name != "security.capability";
@@ -58,7 +65,8 @@ Result<bool> CopyExtendedAttributes(const HostFile& source, const HostFile& dest
     const std::string action = fmt::format("cannot remove the extended attribute {:?}", name);
     RETURN_IF_ERROR(CheckSystemCall(removexattr(path.c_str(), name.c_str()), action));
   }
-  for (const auto& [name, value] : expected) {
+  // In this order, an ACL that removes the write permission follows the `user.` attributes.
+  for (const auto& [name, value] : std::views::reverse(expected)) {
     if (const auto found = current.find(name); found != current.end() && found->second == value) {
       continue;
     }
@@ -67,7 +75,7 @@ Result<bool> CopyExtendedAttributes(const HostFile& source, const HostFile& dest
     if (result < 0 && name.starts_with(kSecurityPrefix) && IsDeniedToOrdinaryUser()) continue;
     RETURN_IF_ERROR(CheckSystemCall(result, action));
   }
-  return expected != current;
+  return true;
 }
 
 Status CopyOwner(const struct stat& source, const std::string& path) {

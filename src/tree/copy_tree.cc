@@ -56,21 +56,32 @@ struct CopyContext {
   HardLinkTable hard_links;
 };
 
+// Two mounts of one EpochFS have different devices, but equal inode numbers and times.
+bool IsSameFile(const HostFile& first, const HostFile& second) {
+  return first.status.st_ino == second.status.st_ino &&
+         (first.status.st_dev == second.status.st_dev ||
+          HaveEqualTimes(first.status.st_ctim, second.status.st_ctim));
+}
+
 // Other users cannot enter a new directory before it has its final owner and mode.
-Result<HostFile> CreateOrOpenDirectory(const Location& location) {
-  if (mkdirat(location.directory, location.name.c_str(), S_IRWXU) != 0 && errno != EEXIST) {
-    return MakeSystemError(errno, "cannot create the copy");
-  }
+Result<HostFile> CreateOrOpenDirectory(const Location& location, const HostFile& source_root) {
+  const bool is_new = mkdirat(location.directory, location.name.c_str(), S_IRWXU) == 0;
+  if (!is_new && errno != EEXIST) return MakeSystemError(errno, "cannot create the copy");
   ASSIGN_OR_RETURN(HostFile directory, OpenHostFile(location, O_PATH, "cannot open the copy"));
   const mode_t mode = directory.status.st_mode;
   if (!S_ISDIR(mode)) {
     return MakeError(ErrorCode::kNotDirectory, "is a directory, but the destination is {}",
                      S_ISLNK(mode) ? "a symbolic link, which is never followed" : "not");
   }
+  // Occurs if the destination contains the source, as in `copy-tree data/run data` with run/run.
+  if (IsSameFile(directory, source_root)) {
+    return MakeError(ErrorCode::kInvalidArgument, "its copy would overwrite SOURCE itself");
+  }
   if (geteuid() != 0 && directory.status.st_uid == geteuid() && (mode & S_IRWXU) != S_IRWXU) {
     RETURN_IF_ERROR(CheckSystemCall(chmod(directory.GetStablePath().c_str(), mode | S_IRWXU),
                                     "cannot make the copy writable"));
   }
+  if (!is_new) RemoveTemporaryFiles(directory, /*name=*/std::nullopt);
   return directory;
 }
 
@@ -82,7 +93,9 @@ class DirectoryCopier : public DirectoryVisitor {
                                                         CopyContext& context) {
     ASSIGN_OR_RETURN(HostFile source,
                      OpenHostFile(source_location, O_RDONLY | O_DIRECTORY, "cannot open"));
-    ASSIGN_OR_RETURN(HostFile destination, CreateOrOpenDirectory(destination_location));
+    ASSIGN_OR_RETURN(HostFile destination,
+                     CreateOrOpenDirectory(destination_location,
+                                           parent == nullptr ? source : parent->root_->source_));
     return std::make_unique<DirectoryCopier>(std::move(source), std::move(destination), parent,
                                              destination_location.name, context);
   }
@@ -154,13 +167,6 @@ class DirectoryCopier : public DirectoryVisitor {
   CopyContext& context_;
 };
 
-// Two mounts of one EpochFS have different devices, but equal inode numbers and times.
-bool IsSameFile(const HostFile& first, const HostFile& second) {
-  return first.status.st_ino == second.status.st_ino &&
-         (first.status.st_dev == second.status.st_dev ||
-          HaveEqualTimes(first.status.st_ctim, second.status.st_ctim));
-}
-
 // Returns whether `location` is `source` or below it.
 bool IsInside(const Location& location, const HostFile& source) {
   constexpr std::string_view kAction = "cannot open";
@@ -207,6 +213,16 @@ Status CopyTree(const std::string& source_path, const std::string& destination_p
                      source_path, destination_path);
   }
   if (!S_ISDIR(source.status.st_mode)) {
+    if (destination_path.ends_with('/')) {
+      return MakeError(ErrorCode::kNotDirectory,
+                       "{:?} ends with a slash, but {:?} is not a directory; DESTINATION is the "
+                       "path of the copy itself",
+                       destination_path, source_path);
+    }
+    ASSIGN_OR_RETURN(const HostFile parent,
+                     OpenHostFile({.directory = destination.directory, .name = "."}, O_PATH,
+                                  "cannot open the destination's directory"));
+    RemoveTemporaryFiles(parent, destination.name);
     RecordOutcome(CopyNonDirectory(source, destination, /*is_directory_private=*/false, progress),
                   source_path, progress);
     return {};

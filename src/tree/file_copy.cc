@@ -9,6 +9,7 @@
 #include <cstdio>
 #include <functional>
 #include <memory>
+#include <random>
 
 #include "base/units.h"
 #include "tree/attributes.h"
@@ -19,6 +20,8 @@ namespace {
 constexpr off_t kBufferSize = 4 * kMiB;
 constexpr off_t kMaxCloneSize = 1024 * kMiB;  // Per call, so that the progress advances.
 constexpr mode_t kPrivateMode = S_IRUSR | S_IWUSR;
+constexpr std::string_view kTemporaryPrefix = ".epochfs-copy-";
+constexpr size_t kTemporaryNameSize = kTemporaryPrefix.size() + 16 + 1 + 16;
 
 std::unexpected<Error> MakeChangedError() {
   return MakeError(ErrorCode::kBusy, "was changed during the copy; repeat the command");
@@ -140,14 +143,20 @@ Result<HostFile> OpenExistingCopy(const Location& destination) {
   return MakeError(ErrorCode::kIsDirectory, "is not a directory, but the destination is one");
 }
 
-// The temporary name depends only on the final one, so the next run reuses what a crash has left.
+std::string GetTemporaryPrefix(const std::string& name) {
+  return fmt::format("{}{:016x}-", kTemporaryPrefix, XXH3_64bits(name.data(), name.size()));
+}
+
+// The temporary name is unique, so that the rename cannot publish another run's partial file.
 Status ReplaceEntry(const Location& destination,
                     const std::function<Status(const Location&)>& create) {
+  static const uint64_t run_id = [] {
+    std::random_device device;
+    return std::uniform_int_distribution<uint64_t>()(device);
+  }();
   const Location temporary{
       .directory = destination.directory,
-      .name = fmt::format(".epochfs-copy-{:016x}",
-                          XXH3_64bits(destination.name.data(), destination.name.size()))};
-  unlinkat(temporary.directory, temporary.name.c_str(), 0);
+      .name = fmt::format("{}{:016x}", GetTemporaryPrefix(destination.name), run_id)};
   Status status = create(temporary);
   if (status) {
     status = CheckSystemCall(renameat(temporary.directory, temporary.name.c_str(),
@@ -159,6 +168,17 @@ Status ReplaceEntry(const Location& destination,
 }
 
 }  // namespace
+
+void RemoveTemporaryFiles(const HostFile& directory, const std::optional<std::string>& name) {
+  const Result<std::vector<DirectoryEntry>> entries = ListDirectory(directory);
+  if (!entries) return;  // A copy needs no permission to list its destination.
+  const std::string prefix = name ? GetTemporaryPrefix(*name) : std::string(kTemporaryPrefix);
+  for (const DirectoryEntry& entry : *entries) {
+    if (entry.name.size() == kTemporaryNameSize && entry.name.starts_with(prefix)) {
+      unlinkat(directory.descriptor.get(), entry.name.c_str(), 0);
+    }
+  }
+}
 
 Status CopyNonDirectory(const HostFile& source, const Location& destination,
                         bool is_directory_private, Progress& progress) {

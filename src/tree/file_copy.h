@@ -4,11 +4,18 @@
 // to date, and otherwise replaced by a rename, so an interruption never damages it.
 #pragma once
 
+#include <optional>
+#include <string>
+
 #include "base/result.h"
 #include "tree/host_file.h"
 #include "tree/parallel_walk.h"
 
 namespace epochfs::tree {
+
+// Removes what other runs have left while replacing `name`, or any entry of `directory`. A run that
+// is still replacing that entry then fails.
+void RemoveTemporaryFiles(const HostFile& directory, const std::optional<std::string>& name);
 
 // `source` may be an O_PATH descriptor. A regular file is up to date if its size and mtime are
 // equal; it then gets only the other attributes. `is_directory_private` means that only the caller

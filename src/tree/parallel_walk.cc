@@ -6,6 +6,7 @@
 #include <list>
 #include <mutex>
 #include <ranges>
+#include <system_error>
 #include <thread>
 #include <vector>
 
@@ -44,7 +45,20 @@ class Walk {
 
   void Run(std::unique_ptr<DirectoryVisitor> root, const std::string& root_path) {
     std::vector<std::jthread> threads(options_.thread_count);
-    for (std::jthread& thread : threads) thread = std::jthread([this] { RunJobs(); });
+    try {
+      for (std::jthread& thread : threads) thread = std::jthread([this] { RunJobs(); });
+    } catch (const std::system_error& error) {
+      {
+        const std::scoped_lock lock(mutex_);
+        is_finished_ = true;
+      }
+      state_changed_.notify_all();
+      threads.clear();
+      const std::string action = fmt::format(
+          "cannot start {} threads; lower --threads or raise the limits", options_.thread_count);
+      RecordOutcome(MakeSystemError(error.code().value(), action), root_path, progress_);
+      return;
+    }
     StartDirectory(nullptr, root_path, std::move(root));
   }
 

@@ -4,9 +4,10 @@ import json
 import os
 import random
 import shutil
+import signal
 import stat
 import subprocess
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from pathlib import Path
@@ -18,6 +19,7 @@ from harness import EPOCHFS, Cluster, run_epochfs, wait_until
 from harness.acl import ACCESS_ACL, DEFAULT_ACL, encode_user_acl
 from harness.quota import count_data_bytes
 from harness.trees import MIB, create_project, describe_tree
+from harness.waiting import DEFAULT_TIMEOUT_S
 
 USER_ID = 61002
 OTHER_USER_ID = 61003
@@ -38,17 +40,20 @@ def copy_tree(source: Path | str, destination: Path | str) -> dict[str, Any]:
     return dict(json.loads(run_epochfs("copy-tree", source, destination, "--json").stdout))
 
 
-def run_as_user(*arguments: str | Path) -> subprocess.CompletedProcess[str]:
+def run_as_user(
+    *arguments: str | Path, command_prefix: Sequence[str] = ()
+) -> subprocess.CompletedProcess[str]:
     # The descriptor lets the user run the program wherever the checkout is.
     with open(EPOCHFS, "rb") as program:
         return subprocess.run(
-            [f"/proc/self/fd/{program.fileno()}", *arguments],
+            [*command_prefix, f"/proc/self/fd/{program.fileno()}", *arguments],
             pass_fds=[program.fileno()],
             user=USER_ID,
             group=USER_ID,
             extra_groups=[],
             capture_output=True,
             text=True,
+            timeout=DEFAULT_TIMEOUT_S,
         )
 
 
@@ -170,6 +175,76 @@ def test_copy_resumes_after_kills_and_an_eviction(cluster: Cluster, tmp_path: Pa
     assert_is_copy(tmp_path, observer / "copy")
     report = copy_tree(tmp_path, mount / "copy")
     assert (report["byte_count"], report["unchanged_count"]) == (0, 40 * 21)
+
+
+def test_copy_publishes_no_partial_file_of_another_run(
+    shared_cluster: Cluster, local_directory: Path, mounted_directories: Directories
+) -> None:
+    destination, content = mounted_directories[0], os.urandom(64 * MIB)
+    (local_directory / "file").write_bytes(content)
+    (destination / "file").write_bytes(b"earlier")
+    temporary_inodes: set[int] = set()
+
+    def has_new_temporary_file() -> bool:
+        entries = (entry for entry in os.scandir(destination) if entry.name != "file")
+        inodes = {entry.inode() for entry in entries} - temporary_inodes
+        temporary_inodes.update(inodes)
+        return bool(inodes)
+
+    def start_and_stop_copy() -> subprocess.Popen[str]:
+        process = shared_cluster.spawn("copy-tree", local_directory, destination)
+        while not has_new_temporary_file() and process.poll() is None:
+            pass
+        process.send_signal(signal.SIGSTOP)
+        return process
+
+    first, second = start_and_stop_copy(), start_and_stop_copy()
+    second.kill()
+    second.wait()
+    first.send_signal(signal.SIGCONT)
+
+    allowed_contents = [content] if first.wait() == 0 else [content, b"earlier"]
+    is_whole = (destination / "file").read_bytes() in allowed_contents
+    assert is_whole
+    copy_tree(local_directory, destination)
+    assert_is_copy(local_directory, destination)
+
+
+def test_copy_into_an_ancestor_does_not_overwrite_the_source(local_directory: Path) -> None:
+    source = local_directory / "run"
+    (source / "run").mkdir(parents=True)
+    (source / "file").write_text("outer")
+    (source / "run" / "file").write_text("inner content")
+    expected = describe_tree(source)
+
+    result = run_epochfs("copy-tree", source, local_directory, check=False)
+
+    assert result.returncode == 1
+    assert "would overwrite SOURCE itself" in result.stderr
+    assert describe_tree(source) == expected
+
+
+def test_ordinary_user_copies_the_attributes_of_read_only_entries(local_directory: Path) -> None:
+    source = local_directory / "source"
+    (source / "directory").mkdir(parents=True)
+    (source / "file").touch()
+    for path in source.iterdir():
+        os.setxattr(path, ACCESS_ACL, encode_user_acl([OTHER_USER_ID], 4))
+        path.chmod(0o555)
+    for path in (local_directory, source, *source.iterdir()):
+        os.chown(path, USER_ID, USER_ID)
+    for value in (b"first", b"second"):
+        for path in source.iterdir():
+            os.setxattr(path, "user.origin", value)
+        assert run_as_user("copy-tree", source, local_directory / "copy").returncode == 0
+        assert_is_copy(source, local_directory / "copy")
+
+
+def test_limit_of_threads_gives_an_error(local_directory: Path) -> None:
+    result = run_as_user("remove-tree", local_directory, command_prefix=["prlimit", "--nproc=20"])
+
+    assert result.returncode == 1
+    assert "cannot start 64 threads; lower --threads" in result.stderr
 
 
 def test_copy_stops_at_a_full_pool_and_removal_frees_it(cluster: Cluster, tmp_path: Path) -> None:
@@ -333,6 +408,7 @@ def test_tree_deeper_than_the_path_limit(local_directory: Path) -> None:
         (["copy-tree", "{0}/project", "{1}/project/data/copy"], "which is inside it"),
         (["copy-tree", "{0}/project/data", "{0}/"], "neither empty nor an earlier copy"),
         (["copy-tree", "{0}/project/notes.txt", "{0}"], "the destination is one"),
+        (["copy-tree", "{0}/project/notes.txt", "{0}/new/"], "ends with a slash"),
     ],
 )
 def test_bad_path_gets_an_error_and_changes_nothing(
