@@ -5,6 +5,7 @@ import mmap
 import os
 import sqlite3
 import threading
+from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing, suppress
 from pathlib import Path
@@ -13,6 +14,7 @@ import pytest
 
 from epochfs import Client
 from harness import Cluster, wait_until
+from harness.io_uring import rename_with_io_uring
 from harness.kernel import SUPPORTS_SHARED_MAPPINGS
 from harness.system_calls import RENAME_EXCHANGE, link_descriptor, renameat2
 
@@ -80,9 +82,10 @@ def test_working_directories_follow_an_exchange(mounted_directories: Directories
     os.close(right)
 
 
+@pytest.mark.parametrize("rename", [renameat2, rename_with_io_uring])
 @pytest.mark.parametrize("suffix", ["", "/file"])
 def test_both_names_exist_beside_exchanges_on_two_mounts(
-    mounted_directories: Directories, suffix: str
+    mounted_directories: Directories, suffix: str, rename: Callable[[Path, Path, int], None]
 ) -> None:
     names = ["left/name", "right/name"]
     for name in names:
@@ -98,7 +101,7 @@ def test_both_names_exist_beside_exchanges_on_two_mounts(
 
     def exchange_names(directory: Path, count: int) -> None:
         for _ in range(count):
-            renameat2(directory / names[0], directory / names[1], RENAME_EXCHANGE)
+            rename(directory / names[0], directory / names[1], RENAME_EXCHANGE)
 
     with ThreadPoolExecutor(max_workers=4) as executor:
         readers = executor.map(read_names, mounted_directories)

@@ -6,7 +6,7 @@ namespace epochfs::fuse {
 namespace {
 
 // Bounds the lookups beside continuous changes of one file's names.
-constexpr int kMaxAliasCheckCount = 1000;
+constexpr int kMaxCheckCount = 1000;
 
 // Returns nullopt unless the name of `lookup` now leads to `inode`.
 Task<std::optional<pb::Attributes>> RepeatLookup(CallingThread& request, Client& client,
@@ -27,7 +27,7 @@ Task<bool> NeedsAlias(CallingThread& request, Client& client) {
     return RepeatLookup(request, client, lookup, inode, Freshness::kDirectoryPermissions);
   };
   uint64_t change_count = history.previous().name_change_count;
-  for (int check_count = 0; check_count < kMaxAliasCheckCount; ++check_count) {
+  for (int check_count = 0; check_count < kMaxCheckCount; ++check_count) {
     const auto source = co_await repeat_lookup(history.previous());
     if (!source) break;
     if (std::exchange(change_count, source->name_change_count()) == source->name_change_count())
@@ -35,6 +35,23 @@ Task<bool> NeedsAlias(CallingThread& request, Client& client) {
     if (!co_await repeat_lookup(history.last())) break;
   }
   co_return MayBeRename(co_await ReadSystemCallOrUnknown(request, inode));
+}
+
+// Returns whether both names have existed at once, with any inodes. By the rule of NeedsAlias.
+Task<bool> CheckBothNamesExist(CallingThread& request, Client& client) {
+  const LookupHistory& history = request.lookup_history();
+  const std::array lookups = {history.previous(), history.last()};
+  std::array<std::pair<uint64_t, uint64_t>, 2> versions{};  // The inode and its name_change_count.
+  for (int check_count = 0; check_count < kMaxCheckCount; ++check_count) {
+    const LookupHistory::Lookup& lookup = lookups[check_count % 2];
+    const auto attributes =
+        co_await client.Lookup(request.caller(), KernelNode(lookup.parent_node_id).inode(),
+                               lookup.name, Freshness::kExact);
+    if (!attributes) break;
+    const std::pair version(attributes->inode(), attributes->name_change_count());
+    if (std::exchange(versions[check_count % 2], version) == version) co_return true;
+  }
+  co_return false;
 }
 
 }  // namespace
@@ -73,6 +90,8 @@ Task<bool> ShouldHideDestination(CallingThread& request, Client& client,
   // With cached directories, the previous lookup can be that of an ancestor or an earlier call.
   const std::optional<RenameNames> names = co_await ReadRenameNames(request, call);
   if (names && (names->source != source.name || names->target != target.name)) co_return false;
+  // An unreadable call may be an exchange, which ENOENT would fail. EEXIST is right as well then.
+  if (!call.has_number() && co_await CheckBothNamesExist(request, client)) co_return false;
   // ENOENT would detach an entry that is older than the call from its users and its submounts.
   const auto destination = co_await RepeatLookup(request, client, target, inode, Freshness::kExact);
   co_return !destination ||

@@ -3,13 +3,14 @@
 import ctypes
 import mmap
 import struct
+from pathlib import Path
 from typing import NamedTuple
 
-from harness.system_calls import check_aio_result, get_address, libc
+from harness.system_calls import AT_FDCWD, check_aio_result, get_address, libc
 
 SYS_IO_URING_SETUP, SYS_IO_URING_ENTER = 425, 426
 IORING_OFF_SQES = 0x10000000
-IORING_OP_READ, IORING_OP_WRITE = 22, 23
+IORING_OP_READ, IORING_OP_WRITE, IORING_OP_RENAMEAT = 22, 23, 35
 IORING_ENTER_GETEVENTS = 1
 IOSQE_ASYNC = 0x10
 PARAMETERS_SIZE = 120
@@ -104,3 +105,9 @@ def run_io_uring(
 ) -> int:
     submission = Submission(opcode, flags, descriptor, data, offset, write_flags)
     return check_aio_result(run_io_uring_batch([submission])[0])
+
+
+def rename_with_io_uring(source: Path, target: Path, flags: int) -> None:
+    """`target` must be absolute, because the entry's length is its directory's descriptor."""
+    source_buffer, target_buffer = (bytearray(bytes(path) + b"\0") for path in (source, target))
+    run_io_uring(IORING_OP_RENAMEAT, 0, AT_FDCWD, source_buffer, get_address(target_buffer), flags)
