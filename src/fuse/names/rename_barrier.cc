@@ -41,8 +41,8 @@ Task<> RenameBarrier::PrepareDirectoryReply(ThreadPointer thread, KernelNode dir
       renames_.Extract(directory.id);
       break;
     }
-    ++rename->held_walk_count;
-    const absl::Cleanup end_hold = [&] { --rename->held_walk_count; };
+    const auto walk = held_walks_.emplace(held_walks_.end(), directory.id, rename.get());
+    const absl::Cleanup end_hold = [&] { held_walks_.erase(walk); };
     co_await runtime_.Sleep(delay);
   }
   RecordStep(std::move(thread), {directory.id, ""}, runtime_.GetTime());
@@ -71,12 +71,13 @@ Task<Result<RenameBarrier::Guard>> RenameBarrier::RunExchange(ThreadPointer thre
   const std::array sources = {std::move(first), std::move(second)};
   const auto rename = std::make_shared<Rename>(Rename{.reply = {.thread = std::move(thread)}});
   const Guard guard = MakeReplyGuard(rename);
-  // The walks that an earlier rename holds continue at their next poll.
-  const std::array earlier_renames = {renames_.Find(sources[0].first).value_or(nullptr),
-                                      renames_.Find(sources[1].first).value_or(nullptr)};
-  const auto holds_walks = [](const auto& other) { return other && other->held_walk_count > 0; };
+  // The walks that an earlier rename has held continue at their next poll, also after its end.
+  const auto passes_barrier = [&](const HeldWalk& walk) {
+    return walk.rename != rename.get() &&
+           (walk.directory_id == sources[0].first || walk.directory_id == sources[1].first);
+  };
   for (bool has_held_walks = true; has_held_walks;) {
-    has_held_walks = std::ranges::any_of(earlier_renames, holds_walks);
+    has_held_walks = std::ranges::any_of(held_walks_, passes_barrier);
     co_await DrainWalks(rename, sources);
     if (has_held_walks) co_await runtime_.Sleep(kMinPollInterval);
   }

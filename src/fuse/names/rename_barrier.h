@@ -73,7 +73,10 @@ class RenameBarrier {
     Reply reply;
     TimePoint deadline;
     bool is_answered = false;
-    int held_walk_count = 0;
+  };
+  struct HeldWalk {
+    uint64_t directory_id;
+    const Rename* rename;
   };
 
   static Guard MakeReplyGuard(std::shared_ptr<Rename> rename);
@@ -88,6 +91,7 @@ class RenameBarrier {
   std::function<bool()> has_queued_requests_;
   std::function<void(KernelNode)> hold_walks_;
   std::list<DirectoryNodes::Location> running_lookups_;
+  std::list<HeldWalk> held_walks_;
   absl::flat_hash_map<pid_t, WalkStep> last_steps_;
   TimePoint next_expiry_time_;
   GenerationalMap<uint64_t, std::shared_ptr<Rename>, 3'500> renames_;  // By the parent's node id.

@@ -146,6 +146,27 @@ TEST_F(RenameBarrierTest, LaterWalkWaitsUntilTheKernelHasMovedTheEntry) {
   EXPECT_TRUE(is_walk_answered_);
 }
 
+TEST_F(RenameBarrierTest, ExchangeWaitsForAWalkThatAnEndedRenameHasHeld) {
+  StartRename();
+  StartGetattr();
+  ASSERT_FALSE(is_walk_answered_);
+  bool is_exchange_sent = false;
+  const auto send_exchange = [&]() -> Task<Status> {
+    is_exchange_sent = true;
+    co_return {};
+  };
+  StartChange([&](FakeRequest& request) -> Task<RenameBarrier::Guard> {
+    // The exchange's own getattr ends the rename before the walk's next poll.
+    co_await rename_barrier_.PrepareDirectoryReply(request.shared_thread(), kParent);
+    co_return *co_await rename_barrier_.RunExchange(request.shared_thread(), {kParent.id, "first"},
+                                                    {kParent.id, "second"}, send_exchange());
+  });
+  EXPECT_TRUE(is_walk_answered_);
+  EXPECT_FALSE(is_exchange_sent) << "the walk may be about to revalidate an entry";
+  SetState(kWalker, kSleeping);
+  EXPECT_TRUE(is_exchange_sent);
+}
+
 TEST_F(RenameBarrierTest, StarvedThreadDelaysARenameForOneSecond) {
   StartGetattr();
   StartRename();
