@@ -1,5 +1,6 @@
 """Samba on a mount, with the configuration that the package ships."""
 
+import fcntl
 import os
 import re
 import signal
@@ -175,6 +176,16 @@ def test_snapshots_are_previous_versions(cluster: Cluster, tmp_path: Path) -> No
 
     names = os.listdir(gateway.mount / ".snapshots")
     assert len(set(names)) == len(cluster.run_json("snapshot", "list"))
+
+
+def test_lock_on_another_mount_excludes_smb_clients(cluster: Cluster, tmp_path: Path) -> None:
+    with start_gateway(cluster) as gateway:
+        assert gateway.run_client("put - file", b"content").returncode == 0
+        with open(cluster.mount() / "incoming" / "file", "r+b") as file:
+            fcntl.lockf(file, fcntl.LOCK_EX, 1, 3)
+            result = gateway.run_client(f"get file {tmp_path}/copy")
+            assert b"NT_STATUS_FILE_LOCK_CONFLICT" in result.stdout + result.stderr
+        assert gateway.run_client(f"get file {tmp_path}/copy").returncode == 0
 
 
 def test_two_gateways_see_each_others_changes_and_a_quota(cluster: Cluster, tmp_path: Path) -> None:

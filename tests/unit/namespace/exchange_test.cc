@@ -54,6 +54,24 @@ TEST(ExchangeTest, FailsWithEinvalBeforeTheUpgrade) {
   EXPECT_EQ(fixture.GetInodeId("/b"), inode_id);
 }
 
+TEST(ExchangeTest, ReplayedResponseHasNoGrantOfThePreviousServer) {
+  NamespaceFixture fixture(/*shard_count=*/1);
+  Simulator& simulator = fixture.simulator();
+  Client& exchanger = *fixture.clients()[0];
+  fixture.ExpectSuccess({MakeFile("/a/first"), MakeFile("/a/second")});
+  simulator.RunFor(10s);
+  SimulatedProcess& server = fixture.cluster().GetActiveServer(ShardId{0});
+  simulator.AddTracePointObserver([&](SimulatedProcess& process, std::string_view name) {
+    if (name == "shard.batch_acknowledged" && &process == &server) process.Crash();
+  });
+  ASSERT_OK(simulator.Run(ExecuteOperation(exchanger, {}, ExchangePaths("/a/first", "/a/second"))));
+  EXPECT_EQ(simulator.GetTracePointCount("request.replayed"), 1U);
+  ASSERT_OK(simulator.Run(
+      ExecuteOperation(*fixture.clients()[1], {}, RenamePath("/a/first", "/a/third"))));
+  EXPECT_TRUE(
+      HasErrorCode(simulator.Run(ResolveNode(exchanger, {}, "/a/first")), ErrorCode::kNotFound));
+}
+
 Task<> ExpectBothNames(Client& client, std::string root, bool is_atomic) {
   CO_ASSERT_OK_AND_ASSIGN(const auto first, co_await ResolveNode(client, {}, root + "/a/name"));
   CO_ASSERT_OK_AND_ASSIGN(const auto second, co_await ResolveNode(client, {}, root + "/b/name"));
