@@ -18,7 +18,7 @@ using Servers = std::span<const ServerEvidence>;
 // One server's share of one symptom.
 struct Blame {
   double severity = 0;
-  bool has_reached_limit = false;  // Also by the report of a lone client.
+  bool has_reached_limit = false;  // Also by the report of a lone client, or recently.
   std::vector<size_t> peer_indexes;
 };
 using Blames = std::vector<Blame>;
@@ -67,8 +67,12 @@ double GetClientLossSeverity(const ClientEvidence& client) {
 
 Blames BlameByStorageLoss(Servers servers) {
   Blames blames;
-  for (const ServerEvidence& server : servers)
-    blames.push_back({.severity = GetLossSeverity(server.storage)});
+  for (const ServerEvidence& server : servers) {
+    const double severity = GetLossSeverity(server.storage);
+    // At 20% loss, one median link falls below the limit by chance for a few seconds in a minute.
+    blames.push_back({.severity = severity,
+                      .has_reached_limit = server.was_faulty && severity >= kSuspectSeverity});
+  }
   return blames;
 }
 
