@@ -1,4 +1,4 @@
-# Exact timeouts for directories
+# Timeouts for directories
 
 ## Problem
 
@@ -11,12 +11,21 @@ nine requests, of which six concern directories that nobody changes. Version 0.1
 
 | Design | Requests per `stat` | Verdict |
 | --- | --- | --- |
-| No timeouts | 9 | `kTimeout = 0` still selects it |
-| Entries only | 6 | Needs no watchdog, but was measured at a tenth of the rate |
+| No timeouts | 9 | The previous design |
+| **Entries only** | 6 | Chosen. Needs no watchdog. A prototype gained a tenth of the rate |
 | Attributes only | 6 | A lookup's reply resets the timeout, and cannot carry one: its inode may not exist yet, so an invalidation can miss it |
-| **Both** | 2, and 1 for each ancestor that other clients change | Chosen |
+| Both | 2, and 1 for each ancestor that other clients change | Built, and [withdrawn](#why-attributes-have-no-timeout). Commit `e5d7edee` has it |
 | No `default_permissions` | 5 | Nothing would check FIFOs and sockets |
 | Timeouts for files too | 0 to 1 | Not built. The cached size, the link counts and renames all rely on a file's requests |
+
+## Why attributes have no timeout
+
+Both kinds together gave 38% more files/s. But a kernel that has a directory's attributes answers a `stat` and a permission check without the mount, so the answer
+is exact only if something invalidates them in time. Two cases remained: a host that is suspended within the 50 ms, and a frozen watchdog beside a thread that gets no CPU time.
+The test that a stopped mount's kernel answers nothing also had to wait 0.6 s first. That is a stale window bought for speed, however rare, so the attribute timeouts
+were removed and the test restored.
+
+The sections below describe and measure `e5d7edee`, with both kinds. The rule for entries is unchanged.
 
 ## The rule
 

@@ -128,9 +128,8 @@ Task<Status> ServeMount(SystemRuntime& runtime, Client& client, MountOptions opt
   if (const Status started = watchdog.Start(mount_points, mount.page_leases, devices); !started) {
     LOG(kWarning, "a killed mount may hang, because its watchdog cannot start: {}",
         started.error().message);
-  } else if (mount.has_write_privileges) {
-    mount.directory_timeouts.Enable();
   }
+  if (mount.has_write_privileges) mount.directory_timeouts.Enable();
   options.on_mounted();
   if (const auto last_mount = fuse::ReadFileIdentity(mount_points.back());
       last_mount && last_mount->device != mount.device)

@@ -1,10 +1,9 @@
-"""The kernel caches directory entries and attributes that are in use. No answer may be outdated."""
+"""The kernel caches the entries of directories that are in use. No answer may be outdated."""
 
 import errno
 import os
 import re
 import stat
-import time
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor, wait
 from pathlib import Path
@@ -16,8 +15,6 @@ from harness.system_calls import renameat2
 
 ROUND_COUNT = 8
 RENAME_NOREPLACE = 1
-# A reply has a timeout only if its grant lasts this much longer.
-MIN_LEASE_DURATION_S = 0.6
 
 
 def fill_kernel_cache(root: Path, path: str) -> None:
@@ -28,7 +25,7 @@ def fill_kernel_cache(root: Path, path: str) -> None:
         (root / path).stat()
 
 
-def test_repeated_walks_send_requests_only_for_the_file(cluster: Cluster) -> None:
+def test_repeated_walks_send_no_lookups_for_directories(cluster: Cluster) -> None:
     def count_requests() -> float:
         metrics = fetch_url(f"http://{address}/metrics")
         pattern = r"^epochfs_mount_(?:table_replies_total|request_seconds_count\S*) (.*)"
@@ -39,13 +36,13 @@ def test_repeated_walks_send_requests_only_for_the_file(cluster: Cluster) -> Non
         start_count = count_requests()
         for _ in range(1000):
             (reader / "a/b/c/d/file").stat()
-        return count_requests() - start_count < 4000  # 11,000 without timeouts.
+        return count_requests() - start_count < 8000  # 11,000 without timeouts.
 
     address = cluster.get_node("map-0").address.partition(":")[0] + ":19999"
     reader, writer = cluster.mount("--metrics-address", address), cluster.mount()
     (writer / "a/b/c/d").mkdir(parents=True)
     (writer / "a/b/c/d/file").touch()
-    wait_until(are_walks_cached, "a stat takes fewer than four requests")
+    wait_until(are_walks_cached, "a stat takes fewer than eight requests")
 
 
 def replace_directory(path: Path) -> None:
@@ -154,14 +151,14 @@ def test_stopped_mount_answers_nothing_after_its_eviction(cluster: Cluster) -> N
         assert isinstance(calls[1].exception(), FileNotFoundError)
 
 
-def test_killed_mount_answers_nothing_once_its_grants_can_have_ended(cluster: Cluster) -> None:
+def test_killed_mount_answers_nothing(cluster: Cluster) -> None:
     first, second = cluster.mount(), cluster.mount()
     (first / "directory").mkdir()
     descriptor = os.open(second / "directory", os.O_PATH)
     try:
         fill_kernel_cache(second.path, "directory")
         second.process.kill()
-        time.sleep(MIN_LEASE_DURATION_S)
+        second.process.wait()
         with pytest.raises(OSError) as error:
             os.fstat(descriptor)
         assert error.value.errno in (errno.ENOTCONN, errno.ECONNABORTED)

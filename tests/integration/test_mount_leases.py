@@ -2,7 +2,6 @@
 
 import os
 import stat
-import time
 from concurrent.futures import ThreadPoolExecutor, wait
 from pathlib import Path
 from threading import Event
@@ -10,7 +9,6 @@ from threading import Event
 import pytest
 
 from harness import Cluster
-from test_mount_directory_timeouts import MIN_LEASE_DURATION_S, fill_kernel_cache
 
 ROUND_COUNT = 12
 
@@ -127,18 +125,17 @@ def test_link_count_is_current_after_a_directory_has_replaced_its_parent(
         os.close(descriptor)
 
 
-def test_kernel_of_a_stopped_mount_answers_nothing_once_its_grants_can_have_ended(
-    cluster: Cluster,
-) -> None:
+def test_kernel_answers_nothing_while_its_mount_is_stopped(cluster: Cluster) -> None:
+    """Its client may have been evicted, so no cached entry or attribute has a grant."""
     mount = cluster.mount()
     directory = mount.path / "directory"
-    (cluster.mount() / "directory").mkdir()
+    directory.mkdir()
     with ThreadPoolExecutor() as executor:
         for _ in range(ROUND_COUNT):
-            fill_kernel_cache(mount.path, "directory")
+            for _ in range(5):
+                directory.stat()
             mount.pause()
             try:
-                time.sleep(MIN_LEASE_DURATION_S)
                 calls = [executor.submit(os.stat, path) for path in (directory, mount.path)]
                 assert not wait(calls, timeout=0.05).done
             finally:

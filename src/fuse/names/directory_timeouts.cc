@@ -9,21 +9,12 @@
 namespace epochfs::fuse {
 namespace {
 
-// A running mount invalidates attributes one to two intervals after their last reply.
 constexpr Duration kSweepInterval = 100ms;
-// The watchdog does so after this time and its grace period of 200 ms.
-constexpr Duration kWatchdogTimeout = 300ms;
-// A timeout needs a lease that outlasts both.
+// A shorter grant could end before the entry expires, so that walks would have to confirm it.
 constexpr Duration kMinLeaseDuration = 600ms;
-// The kernel ignores a reply that an invalidation has overtaken, and then checks the call against
-// the mode and owner that it had. So it must have the current ones before any timeout. A thread's
-// second getattr follows all earlier invalidations, and its third proves that it is applied.
-constexpr int kFirstReplyWithTimeout = 3;
-constexpr size_t kMaxCountedThreadCount = 256;
 constexpr size_t kMaxEntryCount = 16384;
 // A thread in uninterruptible sleep may be reclaiming memory before it stores its reply.
 constexpr Duration kMaxReclaimDuration = 1s;
-constexpr Duration kAttributeSuspension = ThreadRecord::kRestartTimeout;
 // After an outdated entry has delayed a walk, its parent's other entries are likely to follow.
 constexpr Duration kEntrySuspension = 5s;
 // Bounds the time between a rename's use of its source and the lookup of its target.
@@ -37,17 +28,18 @@ const Counter kDelayedWalkCount("epochfs_mount_outdated_entry_waits_total",
 }  // namespace
 
 void DirectoryTimeouts::Enable() {
-  is_enabled_ = kTimeout > 0s;
-  if (is_enabled_) table_.DisableDirectoryLookups();
+  is_enabled_ = true;
+  table_.DisableDirectoryLookups();
 }
 
 Duration DirectoryTimeouts::GrantEntryTimeout(CallingThread& request, const Location& location,
                                               KernelNode node, const pb::Attributes& attributes) {
   const InodeId parent = KernelNode(location.first).inode();
   if (entries_.size() >= kMaxEntryCount) StartSweepTimer();
+  const TimePoint* const suspension_end_time = entry_suspensions_.FindPointer(parent);
   if (!is_enabled_ || request.thread_id() == 0 || request.is_answered() ||
       runtime_.GetTime() < suspension_end_time_ || entries_.size() >= kMaxEntryCount ||
-      IsSuspended(entry_suspensions_, parent)) {
+      (suspension_end_time != nullptr && runtime_.GetTime() < *suspension_end_time)) {
     return 0s;
   }
   const std::optional<ExportedEntry> exported = client_.ExportEntry(parent, location.second);
@@ -72,31 +64,6 @@ Duration DirectoryTimeouts::GrantEntryTimeout(CallingThread& request, const Loca
   table_.LimitDirectory(parent, entry->grant_expiry);
   StartSweepTimer();
   return kEntryTimeout;
-}
-
-Duration DirectoryTimeouts::GrantAttributeTimeout(CallingThread& request, KernelNode node,
-                                                  const ExportedAttributes& exported) {
-  if (request.thread_id() == 0 || !MayCacheAttributes(exported)) return 0s;
-  CachedAttributes& cached =
-      attributes_.try_emplace(node.inode(), CachedAttributes{.node = node}).first->second;
-  if (cached.node.id != node.id) return 0s;
-  cached.last_reply_time = runtime_.GetTime();
-  StartSweepTimer();
-  if (!cached.watchdog_lease) {
-    if (cached.reply_counts.size() >= kMaxCountedThreadCount) cached.reply_counts.clear();
-    if (++cached.reply_counts[request.thread_id()] < kFirstReplyWithTimeout) return 0s;
-    cached.watchdog_lease = hooks_.add_watchdog_lease(node);
-    if (!cached.watchdog_lease) return 0s;
-  }
-  // In this order, so that the watchdog also covers a stop between the check and the reply.
-  PageLeaseTable::Renew(cached.watchdog_lease, kWatchdogTimeout, /*end_offset=*/0);
-  const TimePoint expiry = std::min(exported.lease.expiry, GetGrantExpiry(node.inode()));
-  return expiry >= runtime_.GetDeadline(kMinLeaseDuration) ? kTimeout : 0s;
-}
-
-TimePoint DirectoryTimeouts::GetRowExpiry(const ExportedAttributes& exported) {
-  return MayCacheAttributes(exported) ? TimePoint::min()
-                                      : GetGrantExpiry(InodeId{exported.attributes.inode()});
 }
 
 Task<> DirectoryTimeouts::WaitForOutdatedEntries(KernelNode directory) {
@@ -126,16 +93,8 @@ Task<> DirectoryTimeouts::WaitForOutdatedEntries(KernelNode directory) {
   }
 }
 
-void DirectoryTimeouts::SuspendAttributes(InodeId directory) {
-  attribute_suspensions_.Store(directory, runtime_.GetDeadline(kAttributeSuspension));
-  EndAttributes(directory);
-}
-
 void DirectoryTimeouts::SuspendAllTimeouts() {
-  suspension_end_time_ = runtime_.GetDeadline(kAttributeSuspension);
-  for (const auto& [directory, cached] : std::exchange(attributes_, {})) {
-    if (cached.watchdog_lease) hooks_.invalidate_attributes(cached.node);
-  }
+  suspension_end_time_ = runtime_.GetDeadline(ThreadRecord::kRestartTimeout);
 }
 
 void DirectoryTimeouts::BeginRemoval(const Location& location) {
@@ -165,7 +124,7 @@ void DirectoryTimeouts::RecordExchange(const Location& first, const Location& se
 std::vector<std::shared_ptr<DirectoryTimeouts::Entry>> DirectoryTimeouts::CopyCachedEntries(
     const Location& source) {
   std::vector<std::shared_ptr<Entry>> copies;
-  hooks_.apply_table_hits();
+  apply_table_hits_();
   VisitEntries(KernelNode(source.first).inode(), source.second, [&](const auto& entry) {
     if (entry->lookup.parent_node_id != source.first) return;
     PollThreads(*entry);
@@ -218,10 +177,7 @@ Task<std::vector<LookupHistory::Lookup>> DirectoryTimeouts::FindRenameSources(
   co_return sources;
 }
 
-void DirectoryTimeouts::InvalidateAttributes(InodeId inode) {
-  table_.InvalidateAttributes(inode);
-  EndAttributes(inode);
-}
+void DirectoryTimeouts::InvalidateAttributes(InodeId inode) { table_.InvalidateAttributes(inode); }
 
 void DirectoryTimeouts::InvalidateEntry(InodeId directory, std::string_view name) {
   table_.InvalidateEntry(directory, name);
@@ -231,22 +187,6 @@ void DirectoryTimeouts::InvalidateEntry(InodeId directory, std::string_view name
 void DirectoryTimeouts::InvalidateAllEntries(InodeId directory) {
   table_.InvalidateAllEntries(directory);
   VisitEntries(directory, std::nullopt, [this](const auto& entry) { RevokeEntry(*entry); });
-}
-
-bool DirectoryTimeouts::IsSuspended(const SuspensionMap& suspensions, InodeId directory) const {
-  const TimePoint* const end_time = suspensions.FindPointer(directory);
-  return end_time != nullptr && runtime_.GetTime() < *end_time;
-}
-
-// A stat gets the same cached attributes as a permission check, so the times must be granted too.
-bool DirectoryTimeouts::MayCacheAttributes(const ExportedAttributes& exported) const {
-  return is_enabled_ && exported.is_exact && runtime_.GetTime() >= suspension_end_time_ &&
-         !IsSuspended(attribute_suspensions_, InodeId{exported.attributes.inode()});
-}
-
-void DirectoryTimeouts::EndAttributes(InodeId directory) {
-  const auto cached = attributes_.extract(directory);
-  if (cached && cached.mapped().watchdog_lease) hooks_.invalidate_attributes(cached.mapped().node);
 }
 
 void DirectoryTimeouts::VisitEntries(
@@ -287,7 +227,6 @@ void DirectoryTimeouts::RevokeEntry(Entry& entry) {
   if (!MayBeCached(entry, jiffy_time)) return;
   const InodeId parent = KernelNode(entry.lookup.parent_node_id).inode();
   table_.LimitDirectory(parent, TimePoint::min());
-  EndAttributes(parent);
 }
 
 // Call after `apply_table_hits`.
@@ -312,7 +251,7 @@ void DirectoryTimeouts::PollThreads(Entry& entry) {
 
 Task<> DirectoryTimeouts::WaitUntilHarmless(std::shared_ptr<Entry> entry) {
   for (Duration delay = kMinPollInterval;; delay = std::min(2 * delay, kMaxPollInterval)) {
-    hooks_.apply_table_hits();
+    apply_table_hits_();
     PollThreads(*entry);
     if (runtime_.GetTime() < entry->grant_expiry ||
         !MayBeCached(*entry, inspector_.ReadJiffyClock())) {
@@ -329,14 +268,7 @@ void DirectoryTimeouts::StartSweepTimer() {
 }
 
 void DirectoryTimeouts::SweepRecords() {
-  const TimePoint idle_time = runtime_.GetTime() - kSweepInterval;
-  absl::erase_if(attributes_, [&](const auto& item) {
-    const CachedAttributes& cached = item.second;
-    if (cached.last_reply_time > idle_time) return false;
-    if (cached.watchdog_lease) hooks_.invalidate_attributes(cached.node);
-    return true;
-  });
-  hooks_.apply_table_hits();
+  apply_table_hits_();
   const TimePoint retention_time = inspector_.ReadJiffyClock() - kEntryRetention;
   bool has_recipients = false;
   absl::erase_if(entries_, [&](const auto& item) {
@@ -345,7 +277,7 @@ void DirectoryTimeouts::SweepRecords() {
     has_recipients |= !entry.recipients.empty();
     return !MayBeCached(entry, retention_time);
   });
-  if (has_recipients || !attributes_.empty()) StartSweepTimer();
+  if (has_recipients) StartSweepTimer();
 }
 
 }  // namespace epochfs::fuse

@@ -102,16 +102,8 @@ struct MountState {
   KernelSizes kernel_sizes{callers, client, inode_updater, reply_table};
   IoUringTracker io_uring_tracker;
   PageLeaseTable page_leases;
-  DirectoryTimeouts directory_timeouts{
-      callers,
-      client,
-      reply_table,
-      {.invalidate_attributes = [this](KernelNode node) { session.InvalidateAttributes(node); },
-       .add_watchdog_lease =
-           [this](KernelNode node) {
-             return page_leases.AddAttributeLease(session.ToKernelId(node));
-           },
-       .apply_table_hits = [this] { ApplyAllHits(*this); }}};
+  DirectoryTimeouts directory_timeouts{callers, client, reply_table,
+                                       [this] { ApplyAllHits(*this); }};
   ProcMappingScanner mapping_scanner{runtime};
   HiddenConnection hidden_connection{runtime, *this, session};
   PageCache page_cache{runtime,

@@ -75,9 +75,8 @@ bool SendAttributes(Request& request, KernelNode node, const pb::Attributes& att
     values.st_blksize = kContendedDirectoryIoSize;
   if (request.is_mutation() && !request.is_answered())
     request.mount().kernel_sizes.RecordChangingThread(node, request.thread_id());
-  const Duration timeout =
-      request.is_mutation() ? 0s : PublishGetattrReply(request, node, attributes);
-  return request.Reply(fuse_reply_attr, &values, ToSeconds(timeout));
+  if (!request.is_mutation()) PublishAttributes(request.mount(), node, attributes);
+  return request.Reply(fuse_reply_attr, &values, /*attr_timeout=*/0.0);
 }
 
 Task<bool> ReplyToChange(Request& request, KernelNode node, const pb::Attributes& attributes) {

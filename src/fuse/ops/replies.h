@@ -1,7 +1,7 @@
 // Orders the preparation, recording and sending of the replies with entries, attributes and data.
 // Call each function directly after the operation that returned `attributes`.
 //
-// Only directories get timeouts; see directory_timeouts.h.
+// Only the entries of directories get timeouts; see directory_timeouts.h.
 #pragma once
 
 #include "fuse/ops/request.h"

@@ -45,7 +45,6 @@ bool Request::KeepAdmission() {
 
 void Request::BeginDirectoryChange(KernelNode directory) {
   mount_.session.reply_writers().RecordDirectoryChange();
-  mount_.directory_timeouts.SuspendAttributes(directory.inode());
   directory_change_ = mount_.directory_gate.BeginChange(
       directory.inode(), thread_id(), previous_trace().admission, mount_.dispatcher.queue_delay());
 }

@@ -74,7 +74,7 @@ void StoreRow(MountState& mount, KernelNode node, ExportedAttributes exported) {
   std::string name;
   if (S_ISDIR(exported.attributes.mode())) {
     expiry = MayDelayWalks(mount, node) ? TimePoint::min()
-                                        : mount.directory_timeouts.GetRowExpiry(exported);
+                                        : mount.directory_timeouts.GetGrantExpiry(node.inode());
     name = mount.directory_nodes.GetLocation(node).second;
   }
   mount.reply_table.StoreAttributes(node, std::move(exported), expiry,
@@ -92,18 +92,6 @@ bool PublishAttributes(MountState& mount, KernelNode node, const pb::Attributes&
   if (!exported) return false;
   StoreRow(mount, node, *std::move(exported));
   return true;
-}
-
-Duration PublishGetattrReply(Request& request, KernelNode node, const pb::Attributes& attributes) {
-  MountState& mount = request.mount();
-  std::optional<ExportedAttributes> exported = ExportReply(mount, node, attributes);
-  if (!exported) return 0s;
-  const Duration timeout =
-      S_ISDIR(attributes.mode()) && !MayDelayWalks(mount, node)
-          ? mount.directory_timeouts.GrantAttributeTimeout(request, node, *exported)
-          : 0s;
-  StoreRow(mount, node, *std::move(exported));
-  return timeout;
 }
 
 bool PublishEntry(MountState& mount, KernelNode parent, const std::string& name, KernelNode node) {
@@ -144,7 +132,6 @@ void UpdateTableCaller(MountState& mount, ThreadRecord& thread, const Credential
 
 void HoldWalks(MountState& mount, KernelNode directory) {
   mount.reply_table.LimitDirectory(directory.inode(), TimePoint::min());
-  mount.directory_timeouts.SuspendAttributes(directory.inode());
   ApplyAllHits(mount);
 }
 

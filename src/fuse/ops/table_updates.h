@@ -7,14 +7,11 @@
 
 namespace epochfs::fuse {
 
-class Request;
 struct MountState;
 
 // Call directly before the reply to a getattr or a lookup, after everything that it records. They
 // store a row if a repeated request would get the same reply. They return whether they have.
 bool PublishAttributes(MountState& mount, KernelNode node, const pb::Attributes& attributes);
-// The same for a getattr of any inode. Returns the timeout of its reply.
-Duration PublishGetattrReply(Request& request, KernelNode node, const pb::Attributes& attributes);
 // `node` is 0 for a missing name.
 bool PublishEntry(MountState& mount, KernelNode parent, const std::string& name, KernelNode node);
 

@@ -20,9 +20,6 @@
 namespace epochfs::fuse {
 namespace {
 
-// Shorter than any new lease in the PageLeaseTable, which does not wake the watchdog.
-constexpr Duration kMaxWaitDuration = 400ms;
-
 // Containers seldom have fusectl in /sys, and only a privileged process can mount it.
 FileDescriptor OpenControlDirectory() {
   const FileDescriptor context(fsopen("fusectl", FSOPEN_CLOEXEC));
@@ -78,7 +75,7 @@ int GetReleaseSignal() { return SIGRTMIN + 1; }
   sigdelset(&signals, SIGCHLD);
   const auto wait_for_signal = [&](Duration timeout) {
     if (getppid() != parent_id || IsDumpingCore(parent_status_path)) return SIGRTMIN;
-    const timespec time = absl::ToTimespec(absl::FromChrono(std::min(timeout, kMaxWaitDuration)));
+    const timespec time = absl::ToTimespec(absl::FromChrono(std::min<Duration>(timeout, 1s)));
     return sigtimedwait(&signals, nullptr, &time);
   };
   int signal_number = 0;

@@ -99,11 +99,11 @@ class KernelSession {
   // no other code sees it. Call before Mount.
   void set_root(KernelNode root) { root_ = root; }
   KernelNode root() const { return root_; }
+
+ private:
   uint64_t ToKernelId(KernelNode node) const {
     return node.id == root_.id ? FUSE_ROOT_ID : node.id;
   }
-
- private:
   static void ConfigureConnection(void* session, fuse_conn_info* connection);
   static ssize_t WriteMessage(int descriptor, iovec* parts, int part_count, void* session);
   void QueueReply(std::span<const iovec> parts, BytesList data);

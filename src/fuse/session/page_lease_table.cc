@@ -115,13 +115,6 @@ PageLeaseTable::Lease PageLeaseTable::AddLease(KernelNode visible_node, uint64_t
   lease->visible_node_id = visible_node.id;
   lease->hidden_node_id = hidden_node_id;
   lease->end_offset = 0;
-  lease->has_pages = true;
-  return lease;
-}
-
-PageLeaseTable::Lease PageLeaseTable::AddAttributeLease(uint64_t kernel_node_id) {
-  Lease lease = AddLease(kernel_node_id, /*hidden_node_id=*/0);
-  if (lease) lease->has_pages = false;
   return lease;
 }
 
@@ -139,10 +132,6 @@ Duration PageLeaseTable::DropExpiredPages(Devices devices) const {
     if (deadline_ns > now_ns) {
       timeout = std::min<Duration>(timeout, (deadline_ns - now_ns) * 1ns);
     } else if (deadline_ns != 0 && entry.deadline_ns.compare_exchange_strong(deadline_ns, 0)) {
-      if (!entry.has_pages) {  // This does not block.
-        InvalidatePages(devices.visible, entry.visible_node_id, /*offset=*/-1, /*length=*/0);
-        continue;
-      }
       StartDrop(devices.visible, entry.visible_node_id, entry.end_offset);
       StartDrop(devices.hidden, entry.hidden_node_id, entry.end_offset);
     }
@@ -152,10 +141,6 @@ Duration PageLeaseTable::DropExpiredPages(Devices devices) const {
 
 // A drop waits for reads and writebacks, so it needs their replies.
 void PageLeaseTable::DropAllPages(Devices devices) const {
-  for (const Entry& entry : std::span(memory_->entries).first(memory_->entry_count)) {
-    if (!entry.has_pages)
-      InvalidatePages(devices.visible, entry.visible_node_id, /*offset=*/-1, /*length=*/0);
-  }
   const FileDescriptor child = StartProcess([&] {
     // An entry without a deadline can still have the pages that blocked DropExpiredPages.
     for (const Entry& entry : std::span(memory_->entries).first(memory_->entry_count)) {

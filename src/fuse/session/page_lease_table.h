@@ -20,7 +20,6 @@ class PageLeaseTable {
     std::atomic<uint64_t> visible_node_id;
     std::atomic<uint64_t> hidden_node_id;  // Or 0.
     std::atomic<uint64_t> end_offset;      // Of all pages.
-    std::atomic<bool> has_pages;
   };
   using Lease = std::unique_ptr<Entry, std::function<void(Entry*)>>;
   // Nonblocking descriptors of /dev/fuse.
@@ -35,8 +34,6 @@ class PageLeaseTable {
 
   // Returns null if the table is full.
   Lease AddLease(KernelNode visible_node, uint64_t hidden_node_id);
-  // The same for a directory whose attributes the kernel may have cached.
-  Lease AddAttributeLease(uint64_t kernel_node_id);
   static void Renew(const Lease& lease, Duration duration, uint64_t end_offset);
 
   // These two are for the watchdog, and async-signal-safe. The first starts a process for each file

@@ -1,9 +1,7 @@
 #include "fuse/names/directory_timeouts.h"
 
-#include <fcntl.h>
 #include <sys/syscall.h>
 
-#include "base/file_descriptor.h"
 #include "fake_caller_inspector.h"
 #include "support/client_files.h"
 #include "support/simulated_cluster.h"
@@ -13,7 +11,6 @@ namespace {
 
 using enum ThreadState;
 
-constexpr Duration kTimeout = DirectoryTimeouts::kTimeout;
 constexpr Duration kEntryTimeout = DirectoryTimeouts::kEntryTimeout;
 constexpr pid_t kWalker = 1;
 constexpr pid_t kChanger = 2;
@@ -30,16 +27,6 @@ class DirectoryTimeoutsTest : public CallerTest {
 
   KernelNode AddDirectory(const std::string& path) {
     return {simulator_.Run(MakeDirectory(other_, path)).value(), 0};
-  }
-  Duration ReplyToGetattr(pid_t thread_id = kWalker) {
-    FakeRequest request(callers_, thread_id);
-    const auto exported = client_.ExportAttributes(parent_.inode());
-    return exported ? timeouts_.GrantAttributeTimeout(request, parent_, *exported) : 0s;
-  }
-  void CacheAttributes() {
-    ReplyToGetattr();
-    ReplyToGetattr();
-    ASSERT_EQ(ReplyToGetattr(), kTimeout);
   }
   // The thread then is runnable, and has yet to store the reply.
   Duration ReplyToLookup() {
@@ -82,77 +69,18 @@ class DirectoryTimeoutsTest : public CallerTest {
   const KernelNode parent_ = AddDirectory("/parent");
   const KernelNode child_ = AddDirectory("/parent/child");
   ReplyTable table_;
-  PageLeaseTable leases_;
-  std::vector<uint64_t> invalidated_node_ids_;
-  DirectoryTimeouts timeouts_{
-      callers_,
-      client_,
-      table_,
-      {.invalidate_attributes =
-           [this](KernelNode node) { invalidated_node_ids_.push_back(node.id); },
-       .add_watchdog_lease = [this](KernelNode node) { return leases_.AddAttributeLease(node.id); },
-       .apply_table_hits = [] {}}};
+  // A lease is a time of the client's clock, and each simulated process has its own.
+  CallerContext client_callers_{cluster_.GetClientProcess(client_), inspector_,
+                                WorkerReference(&workers_), WorkerReference(&workers_)};
+  DirectoryTimeouts timeouts_{client_callers_, client_, table_, [] {}};
   bool is_walk_answered_ = false;
   TaskScope tasks_;
 };
 
-TEST_F(DirectoryTimeoutsTest, AttributeTimeoutFollowsTwoRepliesToOneThread) {
-  EXPECT_EQ(ReplyToGetattr(kWalker), 0s);
-  EXPECT_EQ(ReplyToGetattr(kChanger), 0s);
-  EXPECT_EQ(ReplyToGetattr(kWalker), 0s);
-  EXPECT_EQ(ReplyToGetattr(kWalker), kTimeout);
-  EXPECT_EQ(ReplyToGetattr(kChanger), kTimeout);
-}
-
-TEST_F(DirectoryTimeoutsTest, AttributesAreInvalidatedBeforeARemoteChangeReturns) {
-  CacheAttributes();
-  const TimePoint start_time = simulator_.driver().GetTime();
-  AddDirectory("/parent/other");
-  ASSERT_LT(simulator_.driver().GetTime() - start_time, 100ms) << "the sweep may have run";
-  EXPECT_EQ(invalidated_node_ids_, std::vector{parent_.id});
-  for (int index = 0; index < 3; ++index)
-    EXPECT_EQ(ReplyToGetattr(), 0s) << "no grant on the times";
-}
-
-TEST_F(DirectoryTimeoutsTest, IdleAttributesAreInvalidatedForADelayedThread) {
-  CacheAttributes();
-  simulator_.RunFor(201ms);
-  EXPECT_EQ(invalidated_node_ids_, std::vector{parent_.id});
-}
-
-TEST_F(DirectoryTimeoutsTest, AttributesGetNoTimeoutNearTheEndOfTheLease) {
-  CacheAttributes();
-  ExportedAttributes exported = client_.ExportAttributes(parent_.inode()).value();
-  exported.lease.expiry = simulator_.driver().GetDeadline(599ms);
-  FakeRequest request(callers_, kWalker);
-  EXPECT_EQ(timeouts_.GrantAttributeTimeout(request, parent_, exported), 0s);
-}
-
-TEST_F(DirectoryTimeoutsTest, SuspensionInvalidatesAttributesAndRefusesTimeouts) {
-  CacheAttributes();
-  timeouts_.SuspendAttributes(parent_.inode());
-  EXPECT_EQ(invalidated_node_ids_, std::vector{parent_.id});
-  for (int index = 0; index < 3; ++index) EXPECT_EQ(ReplyToGetattr(), 0s);
-}
-
-TEST_F(DirectoryTimeoutsTest, WatchdogInvalidatesTheAttributesOfAStoppedMount) {
-  CacheAttributes();
-  std::array<int, 2> pipe_ends{};
-  ASSERT_EQ(pipe2(pipe_ends.data(), O_NONBLOCK), 0);
-  const FileDescriptor read_end(pipe_ends[0]);
-  const FileDescriptor write_end(pipe_ends[1]);
-  for (Duration delay{}; delay != Duration::max();) {
-    ASSERT_LT(delay, 600ms) << "the lease may end first";
-    usleep(delay / 1us);
-    delay = leases_.DropExpiredPages({.visible = write_end.get()});
-  }
-  struct {
-    fuse_out_header header;
-    fuse_notify_inval_inode_out inode;
-  } message{};
-  ASSERT_EQ(read(read_end.get(), &message, sizeof(message)), ssize_t{sizeof(message)});
-  EXPECT_EQ(message.header.error, FUSE_NOTIFY_INVAL_INODE);
-  EXPECT_EQ(message.inode.ino, parent_.id);
+TEST_F(DirectoryTimeoutsTest, SuspensionRefusesTimeouts) {
+  ASSERT_EQ(ReplyToLookup(), kEntryTimeout);
+  timeouts_.SuspendAllTimeouts();
+  EXPECT_EQ(ReplyToLookup(), 0s);
 }
 
 TEST_F(DirectoryTimeoutsTest, WalkWaitsForAWholeTimeoutAfterADelayedThreadStoresAnOutdatedEntry) {
@@ -178,22 +106,17 @@ TEST_F(DirectoryTimeoutsTest, ThreadInUninterruptibleSleepMayNotHaveStoredItsEnt
 TEST_F(DirectoryTimeoutsTest, RevokedEntryThatIsUnchangedDelaysNoWalk) {
   ASSERT_EQ(ReplyToLookup(), kEntryTimeout);
   AddDirectory("/parent/other");
-  const auto get_row_expiry = [&] {
-    return timeouts_.GetRowExpiry(client_.ExportAttributes(parent_.inode()).value());
-  };
-  EXPECT_LE(get_row_expiry(), simulator_.driver().GetTime());
+  const auto get_row_expiry = [&] { return timeouts_.GetGrantExpiry(parent_.inode()); };
+  EXPECT_LE(get_row_expiry(), client_callers_.runtime.GetTime());
   EXPECT_TRUE(RunWalk(parent_, 100ms));
-  EXPECT_GT(get_row_expiry(), simulator_.driver().GetTime());
+  EXPECT_GT(get_row_expiry(), client_callers_.runtime.GetTime());
 }
 
-TEST_F(DirectoryTimeoutsTest, EvictionEndsAttributesAndMakesWalksCheckTheEntries) {
+TEST_F(DirectoryTimeoutsTest, EvictionMakesWalksCheckTheEntries) {
   ASSERT_EQ(ReplyToLookup(), kEntryTimeout);
-  CacheAttributes();
   client_.SetExportObserver(nullptr);  // An evicted client gets no revocation.
   ASSERT_OK(simulator_.Run(RenamePath(other_, "/parent/child", "/sibling/moved")));
-  ASSERT_EQ(invalidated_node_ids_.size(), 0U);
   timeouts_.RecordEviction();
-  EXPECT_EQ(invalidated_node_ids_, std::vector{parent_.id});
   EXPECT_FALSE(RunWalk(parent_, kEntryTimeout - 1ms));
 }
 
