@@ -13,6 +13,7 @@ share what 4,000 do not. So, with 4,000 mounts, 32 metadata servers and 600 stor
 6. With encryption, does the saturated rate last for 5 minutes, and have the stalls of `rmdir` ended?
 7. Does a fixed rate of 20,000 files/s hold from idle, with fewer packets per file and with more of the vCPUs in client hosts? Do storage hosts of 2 or of 3 vCPUs answer sooner?
 8. Do relays shorten the start of a burst, and what do 4,000 readers, program starts and followers of one file cost an unrelated client?
+9. With larger storage hosts and cheaper connections: what do 5 minutes at a fixed 20,000 files/s give, with a snapshot and with coding? What would the network alone allow? Are the failovers shorter?
 
 An eighth of the size has twice predicted too little (`lab-size-mounts.md`, `uneven-machines.md`).
 
