@@ -24,6 +24,7 @@ mount_directory fusectl fusectl /sys/fs/fuse/connections
 mount_directory devtmpfs devtmpfs /dev
 mount_directory tmpfs tmpfs /dev/shm
 mount_directory ext4 /guest/dev/vda /tmp noinit_itable
+mount_directory none /guest/tmp /var/tmp bind
 mount_directory 9p usr /usr "$share_options"
 mount_directory 9p etc /etc "$share_options"
 mount_directory 9p source "$source_directory" "$share_options"
