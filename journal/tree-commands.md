@@ -37,3 +37,15 @@ Only the first was built.
 
 The final mode at creation took the copy with 64 threads from 3.9 s to 3.0 and 3.4. A removal costs the mount 127 us of processor time, 93 of them on
 its event loop, which limits one mount to about 10,000 a second. [docs/performance.md](../docs/performance.md#everyday-jobs) has the figures of an idle machine.
+
+## An independent test
+
+By a model. A changing source, kills, failovers, and symbolic links that were exchanged with directories during both commands did no harm. It found these:
+
+| Find | Fix |
+| --- | --- |
+| Two runs shared a temporary name. One renamed the other's empty file over the earlier copy, and exited with 0 | The name is unique to the run. A run lists each existing directory to remove leftovers. A lock was rejected, because one on a directory is local to its mount |
+| `copy-tree data/run data` overwrote the source's files with those of `run/run` | No directory is copied onto the source. Refusing every ancestor would prevent the restore of a snapshot |
+| An ordinary user could not copy a read-only entry with an ACL and a `user.` attribute, or update such an attribute | The copy is writable until its attributes are set, and the ACL comes after them |
+| Both commands hung below a limit of threads or of address space | An error that names `--threads` |
+| `copy-tree file new/` created the file `new` | An error |

@@ -48,6 +48,19 @@ ignores. Only the unlink had revoked read grants, so by its code 0.2.0 has this 
 The last column rose because of another change: recording the two moves of cached entries one after the other copied the first entry back, and
 each next walk waited for that copy's timeout. The machine had a load of 80 on 32 cores, where a rename detaches its entry briefly too.
 
+## An independent test
+
+By a model, on real processes. Three mounts made exchanges, unnamed files and `chown` calls, also in a split directory, and checked each result
+through the other mounts. Three runs of 40 to 70 s had 13,782 exchanges, 7 kills and 11 pauses of metadata servers, 9 evictions and 26 snapshots.
+No name was stale or missing, and the index equaled the tree. Two wrong answers were known, and are fixed:
+
+| Wrong answer | Cause and fix | Before | After |
+| --- | --- | --- | --- |
+| `getcwd` failed during an exchange | The exchange's own getattr removed the previous one's record, so the walks that it still held were not awaited. The barrier now lists held walks itself | 207 of 12,586 | 0 of 13,005 |
+| An exchange by io_uring gave `ENOENT` | The mount hid the second name, in case the call was an exclusive rename. It now shows a name that has existed together with the first, with any inodes | 401 of 2,543 | 0 of 3,344 |
+
+A first test of the replayed response reset the connection, and passed without the fix too. It takes a failover to make the grant obsolete.
+
 ## Time
 
 Medians of 100 calls through a mount in ms, in three runs. The default local cluster was on the disk of that machine, a virtual Xeon.

@@ -57,3 +57,10 @@ Medians through a mount in ms, in three runs, on a virtual Xeon with a load of 8
 | `fchown` to the user after a write, and close | 1.0, 0.9, 0.9 | 1.8, 1.9, 1.8 |
 
 `epochfs usage` took 50 ms and `quota set --user` 150 ms, as whole commands.
+
+## An independent test
+
+By a model, on real processes, in the runs of [the exchanges' test](unnamed-files-and-exchanges.md#an-independent-test). It found nothing. The usage
+equaled a walk after 11,145 `chown` calls on open, mapped and unnamed files, beside failovers, evictions, `shard add`, changing limits and 23 runs of `fsck`.
+No snapshot showed a limited user above a limit. Single runs covered an upgrade from 0.2.0 under load with two failovers, the loss of a shard,
+and 360 links of unnamed files beside six counts of directory quotas.

@@ -3,11 +3,13 @@
 import errno
 import itertools
 import os
+import subprocess
+import sys
 import threading
 import time
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import contextmanager
+from contextlib import ExitStack, contextmanager
 from pathlib import Path
 
 import pytest
@@ -249,3 +251,26 @@ def test_lookups_of_both_names_keep_exchanged_entries_attached(
                 poller.result()
             expected_paths = paths if index % 2 == 1 else paths[::-1]
             assert [get_kernel_path(first), get_kernel_path(second)] == expected_paths
+
+
+def test_lookups_do_not_detach_a_directory_before_its_rename_returns(
+    mounted_directories: Directories,
+) -> None:
+    paths = [mounted_directories[0] / name for name in ("left/name", "right/name")]
+    paths[0].mkdir(parents=True)
+    paths[1].parent.mkdir()
+    scripts = [
+        "while True: os.getcwd()",
+        *(f"while True: os.path.exists({str(path)!r})" for path in paths),
+    ]
+    with ExitStack() as stack:
+        processes = []
+        for script in scripts:
+            command = [sys.executable, "-uc", f"import os\nprint()\n{script}"]
+            process = subprocess.Popen(command, cwd=paths[0], stdout=subprocess.PIPE)
+            processes.append(stack.enter_context(process))
+            stack.callback(process.kill)
+            assert process.stdout is not None and process.stdout.readline()
+        for index in range(500):
+            paths[index % 2].rename(paths[1 - index % 2])
+        assert [process.poll() for process in processes] == [None, None, None]

@@ -64,24 +64,21 @@ Task<RenameBarrier::Guard> RenameBarrier::PrepareRenameReply(ThreadPointer threa
   co_return MakeReplyGuard(rename);
 }
 
-Task<Result<RenameBarrier::Guard>> RenameBarrier::RunExchange(ThreadPointer thread,
-                                                              DirectoryNodes::Location first,
-                                                              DirectoryNodes::Location second,
-                                                              Task<Status> exchange) {
-  const std::array sources = {std::move(first), std::move(second)};
+Task<Result<RenameBarrier::Guard>> RenameBarrier::RunRename(
+    ThreadPointer thread, std::vector<DirectoryNodes::Location> sources, Task<Status> change) {
   const auto rename = std::make_shared<Rename>(Rename{.reply = {.thread = std::move(thread)}});
   const Guard guard = MakeReplyGuard(rename);
   // The walks that an earlier rename has held continue at their next poll, also after its end.
   const auto passes_barrier = [&](const HeldWalk& walk) {
     return walk.rename != rename.get() &&
-           (walk.directory_id == sources[0].first || walk.directory_id == sources[1].first);
+           std::ranges::count(sources, walk.directory_id, &DirectoryNodes::Location::first) > 0;
   };
   for (bool has_held_walks = true; has_held_walks;) {
     has_held_walks = std::ranges::any_of(held_walks_, passes_barrier);
     co_await DrainWalks(rename, sources);
     if (has_held_walks) co_await runtime_.Sleep(kMinPollInterval);
   }
-  CO_RETURN_IF_ERROR(co_await std::move(exchange));
+  CO_RETURN_IF_ERROR(co_await std::move(change));
   co_await DrainWalks(rename, sources);  // For queued lookups, and for walks after the deadline.
   co_return guard;
 }

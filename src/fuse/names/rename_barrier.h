@@ -12,6 +12,7 @@
 #include <list>
 #include <memory>
 #include <span>
+#include <vector>
 
 #include "fuse/caller/calling_thread.h"
 #include "fuse/names/directory_nodes.h"
@@ -49,10 +50,10 @@ class RenameBarrier {
   // Destroy the results of these two after the reply.
   Guard BeginLookup(ThreadPointer thread, DirectoryNodes::Location location);
   Task<Guard> PrepareRenameReply(ThreadPointer thread, DirectoryNodes::Location source);
-  // Holds the walks from before `exchange`, too: a lookup of either name that showed its result
-  // would detach that entry until the reply, and its submounts for good.
-  Task<Result<Guard>> RunExchange(ThreadPointer thread, DirectoryNodes::Location first,
-                                  DirectoryNodes::Location second, Task<Status> exchange);
+  // For a directory's rename or an exchange. Holds the walks from before `change`, too: a lookup
+  // that showed its result would detach that entry until the reply, and its submounts for good.
+  Task<Result<Guard>> RunRename(ThreadPointer thread, std::vector<DirectoryNodes::Location> sources,
+                                Task<Status> change);
   bool HasRename(KernelNode directory) const {
     return renames_.FindPointer(directory.id) != nullptr;
   }

@@ -221,12 +221,21 @@ Task<Status> RunRemoval(Request& request, std::optional<DirectoryNodes::Location
   DirectoryTimeouts& timeouts = request.mount().directory_timeouts;
   timeouts.BeginRemoval(target);
   if (source) timeouts.BeginRemoval(*source);
-  const Status status = co_await remove(is_restarted ? InodeId{} : target_node.inode());
+  Task<Status> removal = remove(is_restarted ? InodeId{} : target_node.inode());
+  Status status;
   RenameBarrier::Guard barrier;
+  if (source_node && target_file.id == 0) {
+    const auto guard = co_await request.mount().rename_barrier.RunRename(
+        request.shared_thread(), {*source}, std::move(removal));
+    if (!guard) status = std::unexpected(guard.error());
+    barrier = guard.value_or(nullptr);
+  } else {
+    status = co_await std::move(removal);
+  }
   if (status) {
     // This comes first, because the barrier would block its open of the root.
     co_await PrepareRemovalReply(request, target_file);
-    if (source) {
+    if (source && barrier.use_count() == 0) {
       barrier = co_await request.mount().rename_barrier.PrepareRenameReply(request.shared_thread(),
                                                                            *source);
     }
@@ -272,8 +281,8 @@ Task<Status> ExchangeEntries(Request& request, DirectoryNodes::Location first,
                                      KernelNode(second.first).inode(), second.second,
                                      is_deferrable);
   };
-  const Result<RenameBarrier::Guard> barrier = co_await request.mount().rename_barrier.RunExchange(
-      request.shared_thread(), first, second,
+  const Result<RenameBarrier::Guard> barrier = co_await request.mount().rename_barrier.RunRename(
+      request.shared_thread(), {first, second},
       RenameOrDefer(request, parent, may_restart, exchange));
   CO_RETURN_IF_ERROR(barrier);
   timeouts.RecordExchange(first, second);

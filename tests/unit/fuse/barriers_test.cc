@@ -158,8 +158,8 @@ TEST_F(RenameBarrierTest, ExchangeWaitsForAWalkThatAnEndedRenameHasHeld) {
   StartChange([&](FakeRequest& request) -> Task<RenameBarrier::Guard> {
     // The exchange's own getattr ends the rename before the walk's next poll.
     co_await rename_barrier_.PrepareDirectoryReply(request.shared_thread(), kParent);
-    co_return *co_await rename_barrier_.RunExchange(request.shared_thread(), {kParent.id, "first"},
-                                                    {kParent.id, "second"}, send_exchange());
+    co_return *co_await rename_barrier_.RunRename(
+        request.shared_thread(), {{kParent.id, "first"}, {kParent.id, "second"}}, send_exchange());
   });
   EXPECT_TRUE(is_walk_answered_);
   EXPECT_FALSE(is_exchange_sent) << "the walk may be about to revalidate an entry";
