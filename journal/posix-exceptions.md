@@ -54,6 +54,15 @@ descriptor's flags. The first estimate was that most writes would have to read `
 
 Appends to a contended file always read it.
 
+### The end of an overwrite
+
+One run of the rolling upgrade had an AIO append at offset 18,000 of an empty file. An overwrite had ended there, and another client had then truncated the file.
+The kernel raises its size to a write's end only when the writing thread next runs, which was after the truncation's refresh had lowered it. The mount did not
+count that end as a possible size, so it took the append for an overwrite. 4,150 rounds of the plain race did not show it again; a starved writer thread does at once.
+
+The mount now keeps the ends of a file's overwrites, and a reply with a lower size makes them possible sizes. Making each truncation wait for the
+writing threads, as for a `setattr`, was not built: overwrites run in parallel, and each would need its own record. Mounts of 0.2.0 still have the bug.
+
 ### Writes whose flags cannot be read
 
 The flags of io_uring and AIO are not in a thread's registers, and a mount without ptrace access cannot read those.

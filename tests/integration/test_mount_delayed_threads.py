@@ -1,5 +1,6 @@
 """The kernel applies a reply, and starts its timeouts, only when the calling thread runs."""
 
+import errno
 import mmap
 import os
 import signal
@@ -21,7 +22,7 @@ from harness.delayed_replies import (
     wait_until_stopped,
 )
 from harness.kernel import requires_shared_mappings
-from harness.system_calls import get_cached_size, punch_hole
+from harness.system_calls import get_cached_size, punch_hole, write_with_aio
 from test_mount_eviction import start_mapper
 
 pytestmark = requires_reply_delays
@@ -334,6 +335,23 @@ def test_thread_that_starves_after_its_change_delays_no_other_client(cluster: Cl
         # Overload can delay some truncations. A wait for the starved thread delays all of them.
         durations_s = map(measure_truncation, range(100, 110))
         assert any(duration_s < MAX_UNDELAYED_CALL_DURATION_S for duration_s in durations_s)
+
+
+def test_aio_append_after_a_delayed_overwrite_and_a_remote_truncation(cluster: Cluster) -> None:
+    """The kernel raises its cached size to the overwrite's end after the truncation lowered it."""
+    first, path, paused = cluster.mount(), cluster.mount() / "file", cluster.mount()
+    with open(first / "file", "wb", 0) as file, open(paused / "file", "rb"):
+        file.write(bytes(100))
+        blocker = pause_mount(paused)
+        with delay_reply(lambda: os.pwrite(file.fileno(), b"x", 9), "direct_io", blocker):
+            os.truncate(path, 0)
+        try:
+            write_with_aio(file.fileno(), b"appended", 0, os.RWF_APPEND)
+        except OSError as error:
+            assert error.errno == errno.EINTR
+            os.fstat(file.fileno())
+            write_with_aio(file.fileno(), b"appended", 0, os.RWF_APPEND)
+    assert path.read_bytes() == b"appended"
 
 
 def get_cached_uid(descriptor: int) -> int:

@@ -40,7 +40,8 @@ Task<> KernelSizes::PrepareOpenReply(KernelNode node, FileHandle file, uint64_t 
 void KernelSizes::RecordClose(KernelNode node, FileHandle file, int open_flags) {
   open_nodes_.at(node.id).opening_threads.erase(file);
   if (IsReadable(open_flags)) --open_nodes_.at(node.id).reader_count;
-  if (IsWritable(open_flags)) --open_nodes_.at(node.id).writer_count;
+  if (IsWritable(open_flags) && --open_nodes_.at(node.id).writer_count == 0)
+    open_nodes_.at(node.id).overwrite_ends = {};
   ReleaseNode(node);
 }
 
@@ -108,6 +109,7 @@ void KernelSizes::RecordSize(KernelNode node, uint64_t size) {
   if (size < state.raised_size) ++state.decrease_count;
   state.sizes.last = state.is_size_frozen ? std::min(state.sizes.last, size) : size;
   state.sizes.possible.Add(size);
+  state.sizes.possible.AddValuesAbove(state.overwrite_ends, size);
   state.min_size = std::min(state.min_size, size);
   state.ensured_size = std::min(state.ensured_size, size);
   state.inflated_size.reset();
@@ -157,11 +159,13 @@ void KernelSizes::RecordWrite(KernelNode node, uint64_t end_offset) {
   OpenNode& state = open_nodes_.at(node.id);
   state.sizes.last = std::max(state.sizes.last, end_offset);
   state.sizes.RecordSentSize(end_offset);
+  if (state.sizes.possible.HasValueAbove(end_offset)) state.overwrite_ends.Add(end_offset);
   RecordMinSize(node, end_offset);
 }
 
 void KernelSizes::RecordTruncation(KernelNode node, uint64_t size) {
   const NodeReference state = AcquireNode(node);
+  state->overwrite_ends = {};  // The truncation holds the inode lock, so each write has returned.
   if (!state->HasPendingNotification()) {
     state->sizes.possible = {};
     state->sizes.max_sent = size;

@@ -153,6 +153,9 @@ class KernelSizes {
     absl::btree_map<FileHandle, pid_t> opening_threads;
     uint32_t held_read_count = 0;  // The page reads that wait for RefreshSize.
     ReportedSizes sizes;
+    // The kernel raises the cached size to a write's end only when the writing thread next runs. So
+    // the end of an overwrite becomes possible if a reply lowers the size before that.
+    SizeSet overwrite_ends;
     uint64_t min_size = 0;  // Proven under the inode lock, so it does not depend on closed_nodes_.
     uint64_t raised_size = 0;     // The largest in a notification.
     uint64_t ensured_size = 0;    // That of the last notification, or of a smaller reply since.

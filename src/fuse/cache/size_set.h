@@ -23,12 +23,13 @@ class SizeSet {
     return std::ranges::any_of(ranges_, [size](const Range& range) { return range.last > size; });
   }
 
-  void Add(uint64_t size) {
-    if (Contains(size)) return;
-    ranges_.push_back({.first = size, .last = size});
-    if (ranges_.size() <= kMaxRangeCount) return;
-    ranges_ = {{.first = std::ranges::min(ranges_, {}, &Range::first).first,
-                .last = std::ranges::max(ranges_, {}, &Range::last).last}};
+  void Add(uint64_t size) { AddRange({.first = size, .last = size}); }
+
+  void AddValuesAbove(const SizeSet& other, uint64_t size) {
+    for (const Range& range : other.ranges_) {
+      if (range.last > size)
+        AddRange({.first = std::max(range.first, size + 1), .last = range.last});
+    }
   }
 
   // Replaces each value below `min_size` by it.
@@ -47,6 +48,17 @@ class SizeSet {
     uint64_t last;
   };
   static constexpr size_t kMaxRangeCount = 16;
+
+  void AddRange(Range added) {
+    const auto contains_added = [added](const Range& range) {
+      return range.first <= added.first && added.last <= range.last;
+    };
+    if (std::ranges::any_of(ranges_, contains_added)) return;
+    ranges_.push_back(added);
+    if (ranges_.size() <= kMaxRangeCount) return;
+    ranges_ = {{.first = std::ranges::min(ranges_, {}, &Range::first).first,
+                .last = std::ranges::max(ranges_, {}, &Range::last).last}};
+  }
 
   absl::InlinedVector<Range, 1> ranges_;
 };
