@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include <functional>
+#include <map>
 
 namespace epochfs {
 namespace {
@@ -47,6 +48,8 @@ struct RuleCase {
   std::string expected_verdicts;
   Symptom expected_symptom;
   std::function<void(Scenario&)> add_evidence;
+  // The first finding of each server that has another one than expected_symptom, by its index.
+  std::map<size_t, Symptom> other_first_findings = {};
 };
 
 std::vector<RuleCase> ListOwnReportCases() {
@@ -216,11 +219,14 @@ std::vector<RuleCase> ListLossCases() {
        [](Scenario& scenario) {
          for (const size_t index : {0, 1, 2, 3}) scenario.AddAllLinks(index, kLossy);
        }},
-      {"LossEverywhereWithTwoServers", "nn", kSymptom,
+      {"LossEverywhereWithTwoServers",
+       "nn",
+       kSymptom,
        [](Scenario& scenario) {
          scenario.AddLink(0, 1, kLossy);
          scenario.servers[0].storage = scenario.servers[1].storage = kLossy;
-       }},
+       },
+       {{1, Symptom::kStoragePacketLoss}}},
   };
 }
 
@@ -241,12 +247,10 @@ TEST_P(ServingRuleTest, GivesTheExpectedVerdicts) {
     if (verdict.health != ServerHealth::kHealthy)
       EXPECT_EQ(verdict.cause, rule_case.expected_symptom);
     if (verdicts.back() == 'n' || verdicts.back() == 'F') {
-      // The first server with such a verdict has the expected one. Others may add the loss to
-      // storage.
-      const Symptom symptom = verdict.findings.at(0).symptom;
-      if (verdicts.find_first_of("nF") + 1 == verdicts.size() ||
-          symptom != Symptom::kStoragePacketLoss)
-        EXPECT_EQ(symptom, rule_case.expected_symptom);
+      const auto other = rule_case.other_first_findings.find(verdicts.size() - 1);
+      EXPECT_EQ(verdict.findings.at(0).symptom, other != rule_case.other_first_findings.end()
+                                                    ? other->second
+                                                    : rule_case.expected_symptom);
     }
   }
   EXPECT_EQ(verdicts, rule_case.expected_verdicts);

@@ -159,6 +159,18 @@ TEST(ShardFaultTest, ServerThatCannotReachStorageIsReplaced) {
   }
 }
 
+// The successor cannot know the lease's end then, so it must ask the old server.
+TEST(ShardFaultTest, ServerThatLosesStorageAtACheckpointReleasesItsLease) {
+  ModelCluster test(1);
+  ASSERT_TRUE(test.RunUntilVerified());
+  ASSERT_TRUE(test.RunUntilTracePoint("shard.checkpoint_uploaded"));
+  for (SimulatedProcess* node : test.cluster.nodes()) {
+    test.simulator.network().Partition(test.cluster.GetActiveServer(kShard), *node);
+  }
+  ASSERT_TRUE(test.RunUntilTracePoint("shard.lease_released"));
+  ASSERT_TRUE(test.RunUntilVerified());
+}
+
 TEST(ShardFaultTest, SurvivesPowerLossOfAllNodesAndTheLossOfAllMetadataDisks) {
   for (const uint64_t seed : GetTestSeeds(4)) {
     ModelCluster test(seed);
