@@ -47,6 +47,20 @@ map server would resign if its other witnesses are of release 0.2.0. `IsolatedLe
 
 The leader also ignored those witnesses if its calls to the map servers failed at once, as with `EHOSTUNREACH`. A failover then took 6.6 s instead of 2.3 s.
 
+## Servers that cannot connect to the leader
+
+An independent test, by a model, dropped only the connections that servers open to the leader's port, as a stateful firewall does. The leader's own pings were
+answered, so it saw no network fault. The simulator's one-way partitions always break both sides' connections, so they could not show this.
+
+| Blocked towards the leader; one run each | Before | After |
+| --- | --- | --- |
+| All storage nodes | Health `ok` for 35 s. Then every node was down, and writes stalled until the rule was removed | The leader resigns. Longest call 0.4 s |
+| All metadata servers | The same for 31 s. Then no shard had a server in the map, although they still served | The leader resigns |
+| One metadata server, towards all map servers, whose shard must evict a dead client | That client's file was blocked for 30.1 s | 11.8 s |
+
+Five seconds of answered pings without a heartbeat now count as a network fault, except before a starting server's first heartbeat.
+A single server that the leader cannot ping either still keeps its shards for 21.5 s, unnamed in `status`, and can evict nobody meanwhile.
+
 ## A slow resolver
 
 Each connection looked its host up on the disk threads, and discarded the result when the request

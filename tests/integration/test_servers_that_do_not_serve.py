@@ -12,6 +12,7 @@ from pathlib import Path
 
 import pytest
 
+from checker.faults import get_active_node
 from checker.partition import (
     MOUNT_GROUP_ID,
     drop_matching_packets,
@@ -190,6 +191,20 @@ def test_servers_that_cannot_reach_each_other(cluster: Cluster) -> None:
             drop_packets(cluster, group_ids[second], [first]),
         ):
             wait_for_exclusion(cluster, scenario, "server_unreachable", first, second)
+
+
+def test_servers_that_cannot_connect_to_the_map_leader(cluster: Cluster) -> None:
+    """The leader's own connections work, so each server answers its pings."""
+    group_ids = restart_with_group_ids(cluster)
+    with check_every_shard(cluster) as scenario:
+        for role in ("storage", "metadata"):
+            leader = get_active_node(cluster, "map")
+            with ExitStack() as faults:
+                for name in cluster.list_node_names(role):
+                    faults.enter_context(drop_packets(cluster, group_ids[name], [leader]))
+                wait_until(lambda: get_active_node(cluster, "map") != leader, f"{leader} resigns")
+                cluster.wait_until_healthy()
+                scenario.recorder.wait_for_progress()
 
 
 def test_packet_loss(cluster: Cluster) -> None:

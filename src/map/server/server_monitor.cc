@@ -9,6 +9,10 @@ namespace {
 
 constexpr size_t kMaxStartRequestSize = kKiB;
 constexpr Duration kNetworkFaultWindow = 1min;
+// Longer than a server needs to find a new leader beside two silent map servers.
+constexpr Duration kMinOneWayPartitionDuration = 5s;
+// The further time in which other servers can show that the leader is at fault.
+constexpr Duration kOneWayPartitionGrace = 2s;
 // Fewer affected failure domains are more likely at fault themselves than the leader is.
 constexpr size_t kMinAffectedDomainCount = 2;
 constexpr size_t kAffectedDomainDivisor = 3;
@@ -106,6 +110,7 @@ Task<Result<pb::StartServerResponse>> ServerMonitor::HandleStorageStart(
                         StartStorageNode(editor_, request, context.instance_id));
     RemoveServer(previous_id);
     AddServer(*editor_.map().FindNode(node_id), node_id);
+    servers_.at(context.instance_id).is_starting = true;
     detector_.RecordHeartbeat(context.instance_id);
   }
   pb::StartServerResponse response;
@@ -124,6 +129,7 @@ Task<Result<pb::StartServerResponse>> ServerMonitor::HandleMetadataStart(
     CO_RETURN_IF_ERROR(shard_assigner_.StartServer(request, context.instance_id));
     RemoveServer(previous_id);
     AddServer(editor_.map().metadata_servers().at(request.name()), NodeId{});
+    servers_.at(context.instance_id).is_starting = true;
     detector_.RecordHeartbeat(context.instance_id);
     shard_assigner_.Reconcile();
   }
@@ -147,6 +153,8 @@ Task<Result<pb::HeartbeatResponse>> ServerMonitor::HandleHeartbeat(
     co_return MakeError(ErrorCode::kBlocklisted,
                         "instance_id={} is no longer a server of the cluster", context.instance_id);
   }
+  server->second.is_starting = false;
+  server->second.first_answer_time.reset();
   server->second.feature_level = DecodeFeatureLevel(request.feature_level());
   const NodeId node_id = server->second.node_id;
   // The shard assigner judges a metadata server's disk.
@@ -276,18 +284,34 @@ Witnesses ServerMonitor::ChooseWitnesses(const Address& address) {
 
 Task<> ServerMonitor::ProbeIndirectly(InstanceId instance_id) {
   const Address address = servers_.at(instance_id).address;
+  const std::string name = servers_.at(instance_id).name;
   const Reachability reachability =
       co_await PingServerIndirectly(rpc_, ChooseWitnesses(address), address);
   const bool is_leader_suspect = reachability == Reachability::kReachable ||
                                  (reachability == Reachability::kUnknown && IsLeaderIsolated());
   // This ping follows the witness's, so a server that was only paused answers it too.
-  const bool has_network_fault =
-      is_leader_suspect && HasErrorCode(co_await PingServer(rpc_, address), ErrorCode::kTimeout);
+  const Status status = is_leader_suspect ? co_await PingServer(rpc_, address, name) : Status();
   if (!servers_.contains(instance_id)) co_return;
+  Server& server = servers_.at(instance_id);
   if (reachability == Reachability::kUnreachable) detector_.ConfirmSilence(instance_id);
-  if (has_network_fault) {
-    servers_.at(instance_id).network_fault_expiry = detector_.observed_time() + kNetworkFaultWindow;
+  if (HasErrorCode(status, ErrorCode::kTimeout))
+    server.network_fault_expiry = detector_.observed_time() + kNetworkFaultWindow;
+  if (is_leader_suspect && status && !server.is_starting) {
+    RecordAnswerWithoutHeartbeat(instance_id);
+  } else {
+    server.first_answer_time.reset();
   }
+}
+
+void ServerMonitor::RecordAnswerWithoutHeartbeat(InstanceId instance_id) {
+  Server& server = servers_.at(instance_id);
+  const Duration now = detector_.observed_time();
+  if (!server.first_answer_time) server.first_answer_time = now;
+  const Duration duration = now - *server.first_answer_time;
+  if (duration < kMinOneWayPartitionDuration) return;
+  server.network_fault_expiry = now + kNetworkFaultWindow;
+  if (duration >= kMinOneWayPartitionDuration + kOneWayPartitionGrace && !HasNetworkFault())
+    detector_.ConfirmSilence(instance_id);
 }
 
 Task<> ServerMonitor::CheckAddress(InstanceId instance_id) {

@@ -27,7 +27,8 @@ class ServerMonitor {
   // Marks the servers that refuse connections as down, without waiting for their heartbeats.
   Task<> ProbeAllServers();
   // True if this leader has recently failed to reach servers in many failure domains that another
-  // server did reach, or while it reached no server outside its own failure domain.
+  // server did reach, or while it reached no server outside its own failure domain. A server that
+  // answers its pings, but whose heartbeats do not arrive, counts too.
   bool HasNetworkFault() const;
 
   // Returns the lowest level for a server that has sent this leader no heartbeat.
@@ -62,6 +63,9 @@ class ServerMonitor {
     FeatureLevel feature_level = FeatureLevel::kLevel1;
     // The observed time until which it counts as evidence for HasNetworkFault.
     Duration network_fault_expiry{};
+    bool is_starting = false;  // From its start request to its first heartbeat.
+    // The observed time since which it has answered every ping, and sent no heartbeat.
+    std::optional<Duration> first_answer_time;
   };
 
   template <typename Request>
@@ -73,6 +77,8 @@ class ServerMonitor {
   Task<> Probe(InstanceId instance_id);
   Witnesses ChooseWitnesses(const Address& address);
   Task<> ProbeIndirectly(InstanceId instance_id);
+  // Detects a one-way partition, in which the server cannot connect to this leader.
+  void RecordAnswerWithoutHeartbeat(InstanceId instance_id);
   // True if no server outside the leader's failure domain is known to be alive.
   bool IsLeaderIsolated() const;
   Task<> CheckAddress(InstanceId instance_id);
