@@ -119,3 +119,28 @@ to a receiver thread, which stays for 1 ms. One run each, on a loaded machine an
 
 A saturated task lasts about 250 ms, so entries of 50 ms expired several times in each. With 200 ms a file takes 16.2 lookups instead of 18.2, and 67 requests.
 Each of those two was a handler's. The price is the wait after a remote rename. Attributes stay at 50 ms, because that bounds the error if the watchdog fails.
+
+## An independent test
+
+A model that did not write the code changed new trees once each, with 16 kinds of change, beside six processes of two users that walked them on a second mount.
+Each call that started after the change had to match a third mount. That found nothing in 1,100,000 calls through 160 pauses, evictions and failovers, nor in 890,000 without faults.
+Two races that were read from the kernel's source both gave wrong answers:
+
+| Race | Before | After | Fix |
+| --- | --- | --- | --- |
+| The kernel ignores a getattr's reply if it has stored an older one meanwhile, and checks the call against the old mode. The wait for an outdated entry made that window 200 ms long, and a cached entry bypasses the mount's own check | 21 of 30 | 0 of 30 | `ReportedPermissions`: a worker makes the kernel store a changed mode before any caller gets it |
+| The same without a wait, on a busy core. The build before the timeouts had it too, in 4 of 600 | 2 of 600 | 0 of 2,400 | The same |
+| Another client renames the target of this mount's rename before its reply. A walk that waits for the target parent's lock then gets the moved entry, which was recorded too late | 16 of 150 | 0 of 150 | `BeginMove`: walks through the target's parent wait for the rename of a cached entry |
+
+Two cheaper fixes of the first were rejected by reasoning. Reading the attributes again after the wait leaves the second row. An invalidation at each
+release of the grant also makes the kernel ignore the replies with the new mode. The worker's getattr at first tried to move an outdated entry, which
+stalled renames for 1 s beside remote moves and `chmod`.
+
+Files still have the first race: `faccessat2` of a descriptor passed in 1 of 600 tries after a `chmod` to 0, and none of 600 calls by path did.
+The same refresh would change a file's cached size, so it was not applied to them.
+
+With six mounts that use a directory, its `mv`, `mkdir` and `rmdir` took a median of 20 ms on a loaded machine, as without timeouts. The slowest `stat` through
+its parent took 241 ms instead of 53, also after the mount's own change. A loop of such changes delayed each walker once.
+
+`test_read_fails_after_an_eviction` had failed once. A write returns at the end of a stopped reader's lease, just before the map has the eviction. In 6 of 64 tries,
+a read in between returned the new bytes, and never the old ones. The test now accepts only those or `EIO`, and requires `EIO` once the client has rejoined.

@@ -11,10 +11,11 @@ from pathlib import Path
 import pytest
 
 from harness import Cluster, fetch_url, wait_until
-from harness.system_calls import renameat2
+from harness.system_calls import libc, renameat2
 
 ROUND_COUNT = 8
 RENAME_NOREPLACE = 1
+OTHER_USER_ID = 1000
 
 
 def fill_kernel_cache(root: Path, path: str) -> None:
@@ -132,6 +133,31 @@ def test_lookup_of_an_earlier_call_is_not_the_source_of_a_rename(
             fill_kernel_cache(second, f"{index}/current")
             paths = [second / f"{index}/{parent}/name" for parent in ("current", "earlier")]
             executor.submit(renameat2, paths[0], paths[1], RENAME_NOREPLACE).result()
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="changing the user requires root")
+@pytest.mark.parametrize("old_mode, new_mode", [(0o755, 0o700), (0o700, 0o755)])
+def test_older_reply_does_not_hide_a_new_mode(
+    mounted_directories: tuple[Path, Path], old_mode: int, new_mode: int
+) -> None:
+    """An outdated entry delays all getattrs of its parent. The kernel stores only the first."""
+    first, second = mounted_directories
+    for index in range(ROUND_COUNT):
+        (first / f"{index}/child").mkdir(parents=True)
+        (first / str(index)).chmod(old_mode)
+        descriptor = os.open(second / str(index), os.O_PATH)
+        try:
+            with ThreadPoolExecutor() as executor:
+                fill_kernel_cache(second, f"{index}/child")
+                os.rename(first / f"{index}/child", first / f"{index}/renamed")
+                wait([executor.submit(os.fstat, descriptor) for _ in range(4)], timeout=0.02)
+                (first / str(index)).chmod(new_mode)
+                previous_user_id = libc.setfsuid(OTHER_USER_ID)  # Only of this thread.
+                is_allowed = os.access(".", os.X_OK, dir_fd=descriptor, effective_ids=True)
+                libc.setfsuid(previous_user_id)
+        finally:
+            os.close(descriptor)
+        assert is_allowed == bool(new_mode & stat.S_IXOTH)
 
 
 def test_stopped_mount_answers_nothing_after_its_eviction(cluster: Cluster) -> None:

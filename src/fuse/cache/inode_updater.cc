@@ -7,6 +7,8 @@
 #include <sys/xattr.h>
 #include <unistd.h>
 
+#include <algorithm>
+
 #include "fuse/caller/caller_inspector.h"
 #include "fuse/caller/process_mappings.h"
 #include "protocol/limits.h"
@@ -49,14 +51,15 @@ bool ReadAttributes(const FileDescriptor& file, int flags, struct statx& attribu
 
 Outcome FetchUntilCached(const FileDescriptor& file) {
   struct statx attributes{};
-  const auto get_size_and_owner = [&] {
-    return std::tuple(attributes.stx_size, attributes.stx_uid, attributes.stx_gid);
+  const auto get_size_and_permissions = [&] {
+    return std::tuple(attributes.stx_size, attributes.stx_mode, attributes.stx_uid,
+                      attributes.stx_gid);
   };
   for (int count = 0; count < kMaxFetchCount; ++count) {
     if (!ReadAttributes(file, AT_STATX_FORCE_SYNC, attributes)) return Outcome::kFailed;
-    const auto size_and_owner = get_size_and_owner();
+    const auto size_and_permissions = get_size_and_permissions();
     if (ReadAttributes(file, AT_STATX_DONT_SYNC, attributes) &&
-        get_size_and_owner() == size_and_owner)
+        get_size_and_permissions() == size_and_permissions)
       return Outcome::kCached;
   }
   const bool is_evicted = attributes.stx_size == kMaxFileSize;  // See KernelSizes::kEvictedSize.
@@ -125,6 +128,12 @@ Task<> InodeUpdater::WaitForEarlierJobs(InodeId inode) {
   for (auto [entry, end] = running_jobs_.equal_range(inode); entry != end; ++entry)
     jobs.push_back(entry->second);
   for (const std::shared_ptr<Job>& job : jobs) co_await job->call->ended.Wait();
+}
+
+bool InodeUpdater::IsRefreshing(pid_t thread_id) const {
+  return thread_id != 0 && std::ranges::any_of(refreshes_, [&](const Refresh& refresh) {
+           return refresh.job->call->thread_id == thread_id;
+         });
 }
 
 std::optional<pb::Attributes> InodeUpdater::FindReply(pid_t thread_id, InodeId inode) const {

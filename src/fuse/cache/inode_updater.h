@@ -60,6 +60,8 @@ class InodeUpdater final : public InodeChannel {
   Task<Outcome> RefreshAttributes(Target target, KnownAttributesGetter get_attributes);
   // Waits until the workers that are now in a refresh of `inode` have ended. May be cancelled.
   Task<> WaitForEarlierJobs(InodeId inode);
+  // Returns whether the thread runs an awaited RefreshAttributes.
+  bool IsRefreshing(pid_t thread_id) const;
   // Returns the reply to a getattr or a lookup, if its thread is a worker with `get_attributes`.
   // Asking the shard instead could wait for the client that waits for this refresh.
   std::optional<pb::Attributes> FindReply(pid_t thread_id, InodeId inode) const;

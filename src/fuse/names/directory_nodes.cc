@@ -110,11 +110,25 @@ std::vector<DirectoryNodes::Location> DirectoryNodes::ListLocations(InodeId dire
   return locations;
 }
 
-DirectoryNodes::Location DirectoryNodes::GetLocation(KernelNode node) const {
+const DirectoryNodes::Node* DirectoryNodes::FindNodeById(KernelNode node) const {
   const auto directory = directories_.find(node.inode());
-  if (directory == directories_.end()) return {};
+  if (directory == directories_.end()) return nullptr;
   const auto* const entry = std::ranges::find(directory->second, node.id, &Node::id);
-  return entry == directory->second.end() ? Location() : entry->location;
+  return entry == directory->second.end() ? nullptr : entry;
+}
+
+DirectoryNodes::Location DirectoryNodes::GetLocation(KernelNode node) const {
+  const Node* const entry = FindNodeById(node);
+  return entry == nullptr ? Location() : entry->location;
+}
+
+void DirectoryNodes::RecordPermissions(KernelNode node, const pb::Attributes& attributes) {
+  if (const Node* const entry = FindNodeById(node)) entry->permissions->Record(attributes);
+}
+
+std::shared_ptr<ReportedPermissions> DirectoryNodes::FindPermissions(KernelNode node) const {
+  const Node* const entry = FindNodeById(node);
+  return entry == nullptr ? nullptr : entry->permissions;
 }
 
 bool DirectoryNodes::HasSeveralNodes(InodeId directory) const {

@@ -12,12 +12,14 @@
 #include <absl/container/flat_hash_map.h>
 #include <absl/container/inlined_vector.h>
 
+#include <memory>
 #include <optional>
 #include <string>
 #include <vector>
 
 #include "base/result.h"
 #include "fuse/names/kernel_node.h"
+#include "fuse/names/reported_permissions.h"
 
 namespace epochfs::fuse {
 
@@ -60,6 +62,9 @@ class DirectoryNodes {
 
   // Returns the last location of the kernel's entry for `node`, or an empty one.
   Location GetLocation(KernelNode node) const;
+  // Both ignore a `node` that is no directory node, for which the second returns null.
+  void RecordPermissions(KernelNode node, const pb::Attributes& attributes);
+  std::shared_ptr<ReportedPermissions> FindPermissions(KernelNode node) const;
   bool IsDirectory(InodeId inode) const { return directories_.contains(inode); }
   bool HasSeveralNodes(InodeId directory) const;
 
@@ -68,7 +73,10 @@ class DirectoryNodes {
     uint64_t id = 0;
     Location location;
     uint64_t lookup_count = 0;
+    std::shared_ptr<ReportedPermissions> permissions = std::make_shared<ReportedPermissions>();
   };
+
+  const Node* FindNodeById(KernelNode node) const;
 
   // Returns whether the kernel's entry at the node's location is that node.
   bool IsIndexed(const Node& node) const;

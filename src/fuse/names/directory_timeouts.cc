@@ -39,7 +39,8 @@ Duration DirectoryTimeouts::GrantEntryTimeout(CallingThread& request, const Loca
   const TimePoint* const suspension_end_time = entry_suspensions_.FindPointer(parent);
   if (!is_enabled_ || request.thread_id() == 0 || request.is_answered() ||
       runtime_.GetTime() < suspension_end_time_ || entries_.size() >= kMaxEntryCount ||
-      (suspension_end_time != nullptr && runtime_.GetTime() < *suspension_end_time)) {
+      (suspension_end_time != nullptr && runtime_.GetTime() < *suspension_end_time) ||
+      std::ranges::count(pending_moves_, location, &PendingMove::source) > 0) {
     return 0s;
   }
   const std::optional<ExportedEntry> exported = client_.ExportEntry(parent, location.second);
@@ -67,6 +68,8 @@ Duration DirectoryTimeouts::GrantEntryTimeout(CallingThread& request, const Loca
 }
 
 Task<> DirectoryTimeouts::WaitForOutdatedEntries(KernelNode directory) {
+  for (const std::shared_ptr<PendingMove>& move : ListMovesInto(directory.inode()))
+    co_await WaitForMove(move);
   const TimePoint now = runtime_.GetTime();
   const TimePoint jiffy_time = inspector_.ReadJiffyClock();
   std::vector<std::shared_ptr<Entry>> suspect_entries;
@@ -109,6 +112,38 @@ void DirectoryTimeouts::EndRemoval(CallingThread& request, const Location& locat
     if (entry->is_being_removed && entry->lookup.parent_node_id == location.first)
       entry->removal = {.thread = request.shared_thread()};
   });
+}
+
+std::shared_ptr<void> DirectoryTimeouts::BeginMove(const Location& source, const Location& target) {
+  const auto move = std::make_shared<PendingMove>(source, KernelNode(target.first).inode());
+  pending_moves_.push_back(move);
+  if (!ListMovesInto(move->target_parent).empty())
+    table_.LimitDirectory(move->target_parent, TimePoint::min());
+  return {nullptr, [this, move](void*) { std::erase(pending_moves_, move); }};
+}
+
+std::vector<std::shared_ptr<DirectoryTimeouts::PendingMove>> DirectoryTimeouts::ListMovesInto(
+    InodeId directory) const {
+  std::vector<std::shared_ptr<PendingMove>> moves;
+  for (const std::shared_ptr<PendingMove>& move : pending_moves_) {
+    if (move->target_parent != directory) continue;
+    bool may_be_cached = false;
+    VisitEntries(KernelNode(move->source.first).inode(), move->source.second,
+                 [&](const auto& entry) {
+                   may_be_cached |= MayBeCached(*entry, inspector_.ReadJiffyClock());
+                 });
+    if (may_be_cached) moves.push_back(move);
+  }
+  return moves;
+}
+
+// The rename may wait for this walk's thread, so the expiry of the source ends the wait too.
+Task<> DirectoryTimeouts::WaitForMove(std::shared_ptr<PendingMove> move) {
+  for (Duration delay = kMinPollInterval;
+       std::ranges::count(ListMovesInto(move->target_parent), move) > 0;
+       delay = std::min(2 * delay, kMaxPollInterval)) {
+    co_await runtime_.Sleep(delay);
+  }
 }
 
 void DirectoryTimeouts::RecordMove(const Location& source, const Location& target) {
@@ -201,6 +236,7 @@ void DirectoryTimeouts::VisitEntries(
 }
 
 TimePoint DirectoryTimeouts::GetGrantExpiry(InodeId directory) const {
+  if (!ListMovesInto(directory).empty()) return TimePoint::min();
   const TimePoint jiffy_time = inspector_.ReadJiffyClock();
   TimePoint expiry = TimePoint::max();
   VisitEntries(directory, std::nullopt, [&](const auto& entry) {

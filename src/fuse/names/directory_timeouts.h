@@ -56,6 +56,10 @@ class DirectoryTimeouts final : public ExportObserver {
   // For this mount's own rmdir or rename: before the change, and after a successful reply.
   void BeginRemoval(const Location& location);
   void EndRemoval(CallingThread& request, const Location& location);
+  // Call before this mount's own rename, and keep the result until after RecordMove. Another client
+  // can rename `target` meanwhile, and a walk that waits for its parent's lock gets the moved
+  // entry.
+  [[nodiscard]] std::shared_ptr<void> BeginMove(const Location& source, const Location& target);
   // Call before the reply that makes the kernel move its entry at `source`, with the timeout.
   void RecordMove(const Location& source, const Location& target);
   void RecordExchange(const Location& first, const Location& second);
@@ -84,6 +88,10 @@ class DirectoryTimeouts final : public ExportObserver {
     bool is_being_removed = false;
     std::optional<RenameBarrier::Reply> removal;
   };
+  struct PendingMove {
+    Location source;
+    InodeId target_parent{};
+  };
   // The keys are the parent and the name.
   using EntryMap = absl::btree_multimap<std::pair<InodeId, std::string>, std::shared_ptr<Entry>>;
 
@@ -92,11 +100,14 @@ class DirectoryTimeouts final : public ExportObserver {
   bool MayBeCached(const Entry& entry, TimePoint jiffy_time) const {
     return !entry.recipients.empty() || jiffy_time < entry.expiry;
   }
+  // Returns the pending moves that may bring an unexpired entry into `directory`.
+  std::vector<std::shared_ptr<PendingMove>> ListMovesInto(InodeId directory) const;
   std::vector<std::shared_ptr<Entry>> CopyCachedEntries(const Location& source);
   void AddMovedEntries(const std::vector<std::shared_ptr<Entry>>& copies, const Location& target);
   void RenewGrant(Entry& entry);
   void RevokeEntry(Entry& entry);
   void PollThreads(Entry& entry);
+  Task<> WaitForMove(std::shared_ptr<PendingMove> move);
   Task<> WaitUntilHarmless(std::shared_ptr<Entry> entry);
   void StartSweepTimer();
   void SweepRecords();
@@ -108,6 +119,7 @@ class DirectoryTimeouts final : public ExportObserver {
   const std::function<void()> apply_table_hits_;
   bool is_enabled_ = false;
   EntryMap entries_;
+  std::vector<std::shared_ptr<PendingMove>> pending_moves_;
   GenerationalMap<InodeId, TimePoint, 3'500> entry_suspensions_;  // End times, by parent.
   TimePoint suspension_end_time_;                                 // Of all timeouts.
   TimePoint rename_check_end_time_;  // Until then, a rename may have an outdated source.

@@ -1,4 +1,5 @@
 #include <sys/syscall.h>
+#include <unistd.h>
 
 #include "fuse/caller/path_calls.h"
 #include "fuse/names/deferred_rename.h"
@@ -50,6 +51,25 @@ Task<Freshness> PrepareDirectoryReply(Request& request, KernelNode node) {
   co_return is_descendant.value_or(false) ? Freshness::kDirectoryPermissions : Freshness::kExact;
 }
 
+// See ReportedPermissions. The mount's own threads send the refresh, and pass every check.
+Task<> ConfirmPermissions(Request& request, KernelNode directory,
+                          const pb::Attributes& attributes) {
+  MountState& mount = request.mount();
+  const auto permissions = mount.directory_nodes.FindPermissions(directory);
+  if (!permissions) co_return;
+  permissions->Record(attributes);
+  if (permissions->is_confirmed() ||
+      request.inspector().ReadProcessId(request.thread_id()) == getpid()) {
+    co_return;
+  }
+  co_await permissions->WaitUntilConfirmed(mount.runtime, [&]() -> Task<> {
+    co_await mount.kernel_sizes.WaitForChangingThread(directory);
+    InodeUpdater::Target target{.node = directory};
+    if (directory.id == mount.session.root().id) target.path = mount.mount_point;
+    co_await mount.inode_updater.RefreshAttributes(std::move(target), nullptr);
+  });
+}
+
 Task<Result<pb::Attributes>> ReadAttributes(Request& request, KernelNode node,
                                             std::optional<FileHandle> file) {
   MountState& mount = request.mount();
@@ -65,7 +85,9 @@ Task<Result<pb::Attributes>> ReadAttributes(Request& request, KernelNode node,
                 : mount.client.GetAttributes(inode, freshness, request.caller().uid());
   };
   auto attributes = co_await get_attributes();
-  if (attributes && mount.directory_nodes.FindOutdatedParent(node, InodeId{attributes->parent()})) {
+  // A refresh uses no `..`, and the thread that waits for it may hold the locks that a move needs.
+  if (attributes && !mount.inode_updater.IsRefreshing(request.thread_id()) &&
+      mount.directory_nodes.FindOutdatedParent(node, InodeId{attributes->parent()})) {
     co_await mount.directory_mover.MoveEntry(request, node, InodeId{attributes->parent()});
     attributes = co_await get_attributes();
     if (request.thread().trace.former_parent.node_id != 0)
@@ -77,6 +99,7 @@ Task<Result<pb::Attributes>> ReadAttributes(Request& request, KernelNode node,
     attributes = co_await get_attributes();
   }
   if (is_directory) {
+    if (attributes) co_await ConfirmPermissions(request, node, *attributes);
     co_await mount.directory_timeouts.WaitForOutdatedEntries(node);
     co_await mount.create_barrier.PrepareDirectoryReply(request, node);
   }

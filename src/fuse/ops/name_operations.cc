@@ -78,6 +78,7 @@ Task<Status> LookUpName(Request& request, KernelNode parent, std::string name) {
   const auto send_moved_entry = [&](KernelNode node, const pb::Attributes& attributes) {
     const fuse_entry_param entry{.ino = node.id, .attr = ToStat(attributes)};
     mount.directory_timeouts.RecordMove(mount.directory_nodes.GetLocation(node), {parent.id, name});
+    mount.directory_nodes.RecordPermissions(node, attributes);
     return request.Reply(fuse_reply_entry, &entry);
   };
   if (mount.directory_mover.has_moves() &&
@@ -221,6 +222,7 @@ Task<Status> RunRemoval(Request& request, std::optional<DirectoryNodes::Location
   DirectoryTimeouts& timeouts = request.mount().directory_timeouts;
   timeouts.BeginRemoval(target);
   if (source) timeouts.BeginRemoval(*source);
+  const std::shared_ptr<void> move = source ? timeouts.BeginMove(*source, target) : nullptr;
   Task<Status> removal = remove(is_restarted ? InodeId{} : target_node.inode());
   Status status;
   RenameBarrier::Guard barrier;
@@ -276,6 +278,7 @@ Task<Status> ExchangeEntries(Request& request, DirectoryNodes::Location first,
   DirectoryTimeouts& timeouts = request.mount().directory_timeouts;
   timeouts.BeginRemoval(first);
   timeouts.BeginRemoval(second);
+  const std::array moves = {timeouts.BeginMove(first, second), timeouts.BeginMove(second, first)};
   const auto exchange = [&](bool is_deferrable) {
     return request.client().Exchange(request.caller(), parent, first.second,
                                      KernelNode(second.first).inode(), second.second,

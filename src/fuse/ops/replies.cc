@@ -18,6 +18,7 @@ Status ReplyWithDirectory(Request& request, KernelNode parent, const std::string
   const bool is_known = !is_private && nodes.HasNodeAt(location, directory);
   ASSIGN_OR_RETURN(const KernelNode node, nodes.AcquireNode(directory, location, is_private));
   mount.reported_attributes.Record(attributes);
+  nodes.RecordPermissions(node, attributes);
   fuse_entry_param entry{.ino = node.id, .attr = ToStat(attributes)};
   if (nodes.HasSeveralNodes(directory)) {
     // The kernel forgets the old nodes that no process uses, which frees their alias indexes.
@@ -70,6 +71,7 @@ Status ReplyWithEntry(Request& request, KernelNode parent, const std::string& na
 
 bool SendAttributes(Request& request, KernelNode node, const pb::Attributes& attributes) {
   request.mount().reported_attributes.Record(attributes);
+  request.mount().directory_nodes.RecordPermissions(node, attributes);
   struct stat values = ToStat(attributes);
   if (request.mount().directory_gate.IsContended(node.inode()))
     values.st_blksize = kContendedDirectoryIoSize;

@@ -18,7 +18,8 @@ bool MayHaveFileRow(MountState& mount, KernelNode node, const pb::Attributes& at
 }
 
 bool MayHaveDirectoryRow(MountState& mount, KernelNode node, const pb::Attributes& attributes) {
-  return mount.directory_nodes.IsDirectory(node.inode()) &&
+  const auto permissions = mount.directory_nodes.FindPermissions(node);
+  return permissions && permissions->is_confirmed() &&
          !mount.directory_nodes.FindOutdatedParent(node, InodeId{attributes.parent()});
 }
 

@@ -137,6 +137,30 @@ TEST_F(DirectoryTimeoutsTest, EntryKeepsItsTimeoutAfterAnOwnRename) {
   EXPECT_FALSE(RunWalk(sibling_, 1s));
 }
 
+TEST_F(DirectoryTimeoutsTest, WalkDuringAnOwnRenameWaitsForTheEntryThatItWillMove) {
+  ASSERT_EQ(ReplyToLookup(), kEntryTimeout);
+  std::shared_ptr<void> move = timeouts_.BeginMove({parent_.id, "child"}, {sibling_.id, "moved"});
+  EXPECT_EQ(timeouts_.GetGrantExpiry(sibling_.inode()), TimePoint::min());
+  EXPECT_EQ(ReplyToLookup(), 0s);
+  EXPECT_FALSE(RunWalk(sibling_, 10ms));
+  ASSERT_OK(simulator_.Run(RenamePath(other_, "/parent/child", "/last")));
+  timeouts_.RecordMove({parent_.id, "child"}, {sibling_.id, "moved"});
+  move.reset();
+  simulator_.RunFor(kEntryTimeout / 2);
+  EXPECT_FALSE(is_walk_answered_);
+  simulator_.RunFor(kEntryTimeout);
+  EXPECT_TRUE(is_walk_answered_);
+}
+
+TEST_F(DirectoryTimeoutsTest, FailedRenameEndsTheWaitOfAWalk) {
+  ASSERT_EQ(ReplyToLookup(), kEntryTimeout);
+  std::shared_ptr<void> move = timeouts_.BeginMove({parent_.id, "child"}, {sibling_.id, "moved"});
+  EXPECT_FALSE(RunWalk(sibling_, 10ms));
+  move.reset();
+  simulator_.RunFor(5ms);
+  EXPECT_TRUE(is_walk_answered_);
+}
+
 TEST_F(DirectoryTimeoutsTest, FindsTheCachedSourceOnlyForTheTargetOfARename) {
   ASSERT_EQ(ReplyToLookup(), kEntryTimeout);
   EXPECT_TRUE(FindSources("b", /*has_found_file=*/false).empty());
