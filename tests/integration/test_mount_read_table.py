@@ -71,11 +71,21 @@ def test_read_shows_each_change(cluster: Cluster, reader: ReadingMount) -> None:
 
 def test_read_fails_after_an_eviction(cluster: Cluster, reader: ReadingMount) -> None:
     def write_during_pause() -> None:
+        instance_ids = set(cluster.list_instance_ids(reader.mount.path))
         reader.mount.pause()
         try:
             (writer / "file").write_bytes(b"new")  # Waits for the end of the reader's lease.
         finally:
             reader.mount.resume()
+        # The lease ends before the map has the eviction. A read in between must be current.
+        try:
+            assert os.pread(file.fileno(), 3, 0) == b"new"
+        except OSError as error:
+            assert error.errno == errno.EIO
+        wait_until(
+            lambda: set(cluster.list_instance_ids(reader.mount.path)) - instance_ids,
+            "the client has rejoined",
+        )
 
     def evict_by_command() -> None:
         evict_mount(cluster, reader.mount)
