@@ -88,3 +88,33 @@ or every failover would make each client measure the successor.
 
 The 20 s that a recovery gets keep a shard with an unavailable group from going from server to server. They now apply only if the successor reaches every group that the map shows as
 readable. It pings all nodes for that, but only in a takeover of over 3 s. `ShardLeavesASuccessorThatCannotReadItsJournal` has a limit of 15 s instead of 40 s.
+
+## An independent test
+
+By a model, on real processes at a load average of 80 to 120, with the main job at 100 files/s and a writer on each shard. Each fault was held once, for 24 to 60 s.
+No call failed, and no shard moved back and forth.
+
+| Fault | Longest call (s); the target is 15 | Named in `status` |
+| --- | --- | --- |
+| One client cannot reach two metadata servers; its relay is paused | 4.0; 7.0 | Yes |
+| Six times, its relay is killed, paused or cut off, under the promise checker | 9.7 | Not read |
+| Peers cannot connect to the active server; its responses are dropped | 6.4; 5.9 | Yes |
+| It reaches three of six storage nodes | 0.3 | Yes |
+| It is paused while the leader cannot reach etcd | 5.7 | Yes |
+| One storage disk hung and one slow | 0.8 | Yes |
+| 40% loss from one client; 5% everywhere | 1.1; 1.3 | Yes |
+| 20% loss from two storage nodes | 0.5 | One of them |
+| Each call to the active server's disk takes 3 s | 0.8 | No |
+| Clients cannot reach two storage nodes | 0.7 | No |
+| Clients cannot reach the active server for 3 s of every 4 | 4.4 | No |
+| Servers cannot connect to the map leader | **Unlimited**; see `partial-failures.md` for the fix | Only as servers that are down |
+
+No loss or wrong answer was found in the failover:
+
+- **Overlapping batches.** Proxies delayed the journal by 2 to 8 ms, and withheld batches or their acknowledgements until after a takeover. The old server was killed,
+  paused, or cut off from the map while clients and storage still reached it. The checker found no violation in 171,000 calls through 58 faults. Eight crashes were at the moment of an overlap.
+- **Cached files.** A mount was paused or cut off through one or two failovers, and read each file once another mount's write to it had returned. **The first version was blind:**
+  a build that ignored the declared ranges passed too, because `read` asks the mount. With `sendfile`, that build gave 8 stale results of 14, and the real one none in seven rounds.
+  A file that a mount has open without a read grant was not isolated in that way.
+- **Eviction and key revocation,** also through a relay, while the map changed several times a second: in eight cases, no write to an open file was accepted afterwards.
+- **The link count of a split directory** was right in 4,017 calls beside renames and ten failovers.
