@@ -28,3 +28,12 @@ Writes of 4 KiB a second with fio's `libaio` engine on tmpfs, in alternating run
 | **One for each run of neighboring entries** | 3,934; 3,719; 2,824 | 2,929; 3,218; 3,210 |
 
 **Tests.** `AioBatchTest`, and two tests in `test_mount_large_writes.py` that failed before.
+
+## An independent test
+
+By a model that did not write the change, on two real mounts. Random batches mixed reads, `fsync`, positional writes and appends of up to 1,000 buffers, beside another client's appends.
+Of 1,253 entries, none was torn, lost or applied twice. 64 were refused without an effect; two thirds of the buffers started with zeros. fio's `libaio` engine verified writes of up to 4 MiB from both mounts.
+
+**A stalled buffer blocked other processes.** Two writes of 256 MiB from a mapping of a stopped mount kept all of the copy memory, since that copy has no timeout.
+A write that cannot be lazy, such as one from a mapping of its own file, then waited for the whole 25 s of the test; a3282f76 took 5 s. A copy now releases its memory
+while a chunk is stalled for over 5 s, and that write takes 5 s again.

@@ -89,7 +89,7 @@ Task<SplitWrites::PreparedWrite> SplitWrites::PrepareCall(CallingThread& request
                               .reader = reader};
     }
   }
-  const Result<Bytes> copy = co_await reader->ReadRange(0, size, /*blocks_file=*/false);
+  const Result<Bytes> copy = co_await reader->CopyBuffers(memory);
   co_return PreparedWrite{.data = copy.value_or(data), .memory = std::move(memory)};
 }
 

@@ -162,7 +162,24 @@ Task<FoundBuffers> FindWriteBuffers(CallingThread& request, FirstWriteRequest fi
   co_return std::move(buffers).value_or(std::nullopt);
 }
 
-Task<Result<Bytes>> WriteBufferReader::ReadRange(size_t offset, size_t length, bool blocks_file) {
+Task<Result<Bytes>> WriteBufferReader::CopyBuffers(Semaphore::Permit& memory) {
+  Semaphore* const semaphore = memory.get();
+  const auto run_copy = [&](ChunkCopy copy_chunk) -> Task<std::optional<size_t>> {
+    TaskScope stall_timer;
+    stall_timer.Spawn([&]() -> Task<> {
+      co_await request_.context().runtime.Sleep(CallingThread::kMemoryReadTimeout);
+      memory.reset();
+    });
+    const auto copied_size = co_await request_.InspectCallMemory(std::move(copy_chunk));
+    stall_timer.Cancel();
+    if (copied_size && semaphore != nullptr && !memory) memory = co_await semaphore->Acquire(size_);
+    co_return copied_size;
+  };
+  co_return co_await ReadRange(0, size_, run_copy);
+}
+
+Task<Result<Bytes>> WriteBufferReader::ReadRange(size_t offset, size_t length,
+                                                 ChunkCopyRunner run_copy) {
   const pid_t thread_id = request_.thread_id();
   const MutableBytes data(length);
   for (size_t start = 0; start < length; start += WriteData::kChunkSize) {
@@ -171,8 +188,7 @@ Task<Result<Bytes>> WriteBufferReader::ReadRange(size_t offset, size_t length, b
                                 CallerInspector& inspector, pid_t source_id) {
       return inspector.ReadMemory(source_id, slices, {data.data() + start, chunk_size});
     };
-    const std::optional<size_t> copied_size = co_await (
-        blocks_file ? request_.InspectMemory(copy_chunk) : request_.InspectCallMemory(copy_chunk));
+    const std::optional<size_t> copied_size = co_await run_copy(copy_chunk);
     // After the reply, that memory can belong to another program.
     if (copied_size != chunk_size || request_.is_answered()) {
       co_return MakeError(WriteData::kLoadErrorCode,
@@ -204,7 +220,10 @@ Task<Result<Bytes>> WriteBufferReader::LoadChunk(std::weak_ptr<WriteBufferReader
       const absl::Cleanup notify_writer = [&] { load->ended.Set(); };
       if (!self->memory_)
         self->memory_ = co_await memory->Acquire(std::min(self->size_, WriteData::kMaxLoadedSize));
-      load->chunk = co_await self->ReadRange(offset, length, /*blocks_file=*/true);
+      // A page fault can wait for this write, which blocks its file. So each copy has a timeout.
+      load->chunk = co_await self->ReadRange(offset, length, [self](ChunkCopy copy_chunk) {
+        return self->request_.InspectMemory(std::move(copy_chunk));
+      });
     });
     co_await load->ended.Wait();
   }

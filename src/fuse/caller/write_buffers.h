@@ -35,13 +35,18 @@ class WriteBufferReader : public std::enable_shared_from_this<WriteBufferReader>
   WriteBufferReader(CallingThread& request, BufferList buffers, Bytes prefix, size_t size)
       : request_(request), buffers_(std::move(buffers)), prefix_(std::move(prefix)), size_(size) {}
 
-  // A page fault can wait for the write only while that `blocks_file`. The read then has a timeout.
-  Task<Result<Bytes>> ReadRange(size_t offset, size_t length, bool blocks_file);
+  // Copies all bytes, without a timeout. `memory` is null or a permit for that size. While a chunk
+  // is stalled, it is released, so that no other write waits for this caller.
+  Task<Result<Bytes>> CopyBuffers(Semaphore::Permit& memory);
   // The result may outlive the reader, and then fails. Its first load takes a part of `memory`, so
   // a write that waits for its file holds none.
   WriteData MakeLazyData(Semaphore& memory);
 
  private:
+  using ChunkCopy = std::function<size_t(CallerInspector& inspector, pid_t thread_id)>;
+  using ChunkCopyRunner = std::function<Task<std::optional<size_t>>(ChunkCopy copy_chunk)>;
+
+  Task<Result<Bytes>> ReadRange(size_t offset, size_t length, ChunkCopyRunner run_copy);
   static Task<Result<Bytes>> LoadChunk(std::weak_ptr<WriteBufferReader> reader, Semaphore* memory,
                                        size_t offset, size_t length);
 

@@ -118,6 +118,29 @@ TEST_F(SplitWritesTest, CallWhoseBufferLoadsSlowlyIsWholeUnlessItsCallerIsKilled
   EXPECT_LT(simulator_.driver().GetTime(), deadline);
 }
 
+TEST_F(SplitWritesTest, StalledBuffersDoNotKeepTheCopyMemoryFromAnotherCall) {
+  BeginCall(256 * kMiB);
+  workers_.delay = 24h;
+  TaskScope stalled_writes;
+  for (const pid_t thread_id : {kWriter + 1, kWriter + 2}) {
+    GetThread(thread_id).call = writer_.call;
+    stalled_writes.Spawn([this, thread_id]() -> Task<> {
+      FakeRequest request(callers_, thread_id);
+      const Transfer transfer{kFile, kLargeFileFlag, /*is_write=*/true, /*offset=*/0};
+      std::ignore = co_await writes_.PrepareWrite(
+          request, kInode, transfer, Bytes::Copy({buffer_, part_size_}), /*may_be_lazy=*/true);
+      ADD_FAILURE() << "the write of thread_id=" << thread_id << " did not stall";
+    });
+  }
+  simulator_.Run(Sleep(1s));
+  workers_.delay = 0s;
+  const TimePoint deadline = simulator_.driver().GetDeadline(1min);
+  RunLater(1min, [&] { stalled_writes.Cancel(); });
+  BeginCall(4 * part_size_);
+  EXPECT_EQ(PrepareWrite(0), 4 * part_size_);
+  EXPECT_LT(simulator_.driver().GetTime(), deadline);
+}
+
 TEST_F(SplitWritesTest, CallerThatIsKilledDuringTheCopyWritesNothing) {
   BeginCall(2 * part_size_);
   workers_.delay = 1s;
