@@ -162,13 +162,17 @@ class Operation:
                 return os.copy_file_range(source, target, size, offset // 64, offset)
 
         def store_through_mapping(file: int) -> bytes:
-            if has_set_id_bits(file):  # A load would clear them too.
-                return hashlib.sha256(os.pread(file, os.fstat(file).st_size, 0)).digest()
+            initial_mode, may_clear_bits = os.fstat(file).st_mode, has_set_id_bits(file)
             access = mmap.ACCESS_WRITE if SUPPORTS_SHARED_MAPPINGS else mmap.ACCESS_COPY
             with mmap.mmap(file, max(os.fstat(file).st_size, 1), access=access) as mapping:
                 mapping[offset % len(mapping)] = size % 256
                 mapping.flush()
-                return hashlib.sha256(mapping).digest()
+                digest = hashlib.sha256(mapping).digest()
+            if may_clear_bits:  # Only those bits may differ from a local disk.
+                os.seteuid(os.getuid())
+                set_id_bits = initial_mode & (stat.S_ISUID | stat.S_ISGID)
+                os.fchmod(file, stat.S_IMODE(os.fstat(file).st_mode) | set_id_bits)
+            return digest
 
         def write_to_held_file() -> int | None:
             return None if has_set_id_bits(held) else os.pwrite(held, data, offset)

@@ -218,15 +218,20 @@ def test_aio_batch_with_equal_prefixes_applies_each_write_once(
     assert hash((second / "file").read_bytes()) == hash(b"".join(buffers))
 
 
+@pytest.mark.parametrize(
+    ("sizes", "expected_size"),
+    [((3 * MIB, 2 * MIB), 0), ((3 * MIB, 1000, MIB - 1, 2 * MIB, 3 * MIB), 1001)],
+    ids=["long", "mixed"],
+)
 def test_different_aio_appends_with_equal_prefixes_are_refused_without_an_effect(
-    mounted_directories: Directories,
+    mounted_directories: Directories, sizes: tuple[int, ...], expected_size: int
 ) -> None:
     first, second = mounted_directories
-    transfers = [(bytearray(size), 0) for size in (3 * MIB, 2 * MIB)]
+    transfers = [(bytearray(size) + b"x", 0) for size in sizes]
     with open(first / "file", "wb") as file:
         with pytest.raises(OSError, match=os.strerror(errno.EOPNOTSUPP)):
             run_aio_batch(IOCB_CMD_PWRITE, file.fileno(), transfers, os.RWF_APPEND)
-    assert (second / "file").stat().st_size == 0
+    assert (second / "file").read_bytes() == (bytes(1000) + b"x")[:expected_size]
 
 
 def test_aio_write_of_many_buffers_beyond_a_quota_has_no_effect(
