@@ -46,3 +46,22 @@ And a confirmed truncation lowers the bound above which replies count as changes
 the size is written by the event loop. A caller outside the mount's PID namespace cannot be followed.
 
 **Tests.** `test_spliced_append_is_not_zeroed_in_its_pipe` failed in 4 of 6 runs before. `kernel_sizes_test.cc` has each order of events.
+
+## An independent test
+
+By a model that did not write the rule, on real processes and a loaded machine, beside a3282f76.
+
+**`SIGBUS` beside appends alone.** On a read-only mount without a hidden inode, four processes repeated `open`, `fstat`, `mmap` and a load of the tail, for 20 s.
+They got `SIGBUS` 109 times beside 5,870 loads, and a3282f76 none beside 5,957. The kernel turns a failed page read into that signal, and no error makes it repeat a fault.
+
+So without a hidden inode, a page read now fails only if its thread is in `sendfile` or `splice`. Any other read still waits, but then gets its data, and the page is dropped
+before the next raise. That permits the brief zeros of 0.2.0 there, which none of these runs showed. Also, `mmap` waits for pages, and was taken for a call that zeroes one.
+With both changes, measured only together: no signal and no zeros in 8,994 loads.
+
+**`EINTR`.** `shutil.copyfile`, `socket.sendfile` and `cp` made 1,662 copies beside appends, with and without truncations. None failed, had zeros or was short.
+A raw `splice` gave `EINTR` in 0 of 1,056 calls beside one appender, 3 of 162 if its own mount appended too, and 44 of 1,497 with truncations. a3282f76 gave none.
+
+**Open: zeros below the size of `fstat`.** With a hidden inode, the same readers saw zeros in 16 of 13,265 loads, and in 54 of 12,990 on a3282f76. None concerned an append that had returned.
+Probably `fstat` reports the new size before the hidden last page is dropped. A `read` waits for that drop; making `fstat` do so too was not tried, and needs a check for deadlocks.
+
+**Faults.** SQLite in WAL mode wrote through two mounts during three evictions and two kills, and kept all 432 commits. The 12 outputs of `gold` between those faults were right.

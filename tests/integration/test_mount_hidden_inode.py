@@ -9,8 +9,9 @@ import shutil
 import signal
 import subprocess
 import sys
-from collections.abc import Callable
-from concurrent.futures import ProcessPoolExecutor
+from collections.abc import Callable, Iterator
+from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
+from contextlib import contextmanager
 from pathlib import Path
 
 import pytest
@@ -19,7 +20,7 @@ from harness import Cluster, wait_until
 from harness.kernel import requires_shared_mappings
 from harness.system_calls import punch_hole
 from test_mount_eviction import evict_mount_with_store, get_errno, start_mapper
-from test_mount_open_files import read_with_sendfile
+from test_mount_open_files import read_with_sendfile, repeat_calls
 
 pytestmark = requires_shared_mappings
 
@@ -134,6 +135,19 @@ mmap.mmap(file.fileno(), 0)[0]
     subprocess.run(command, cwd=mounted_directories[0], check=True, timeout=30)
 
 
+@contextmanager
+def mount_without_passthrough(cluster: Cluster, path: Path) -> Iterator[list[str]]:
+    """Mount read-only in a user namespace. Yields the command that runs a Python script there."""
+    prefix = ["unshare", "--map-root-user", "--mount"]
+    mount = cluster.spawn("mount", path, "-o", "ro", command_prefix=prefix)
+    try:
+        mounts_path = Path(f"/proc/{mount.pid}/mounts")
+        wait_until(lambda: f" {path} " in mounts_path.read_text(), "it mounts")
+        yield ["nsenter", f"--target={mount.pid}", "--user", "--mount", sys.executable, "-c"]
+    finally:
+        mount.kill()
+
+
 def test_read_only_mount_without_passthrough_maps_and_runs_files(
     shared_cluster: Cluster, mounted_directories: Directories, tmp_path: Path
 ) -> None:
@@ -149,14 +163,9 @@ print(mapping[:].decode())
     directory = mounted_directories[0]
     shutil.copy("/bin/true", directory)
     (directory / "file").write_bytes(b"old")
-    prefix = ["unshare", "--map-root-user", "--mount"]
-    mount = shared_cluster.spawn("mount", tmp_path, "-o", "ro", command_prefix=prefix)
-    try:
-        mounts_path = Path(f"/proc/{mount.pid}/mounts")
-        wait_until(lambda: f" {tmp_path} " in mounts_path.read_text(), "it mounts")
-        command = ["nsenter", f"--target={mount.pid}", "--user", "--mount", sys.executable, "-c"]
+    with mount_without_passthrough(shared_cluster, tmp_path) as python_command:
         with subprocess.Popen(
-            [*command, script, tmp_path / directory.name],
+            [*python_command, script, tmp_path / directory.name],
             stdin=subprocess.PIPE,
             stdout=subprocess.PIPE,
         ) as mapper:
@@ -164,8 +173,26 @@ print(mapping[:].decode())
             with open(directory / "file", "r+b") as file, mmap.mmap(file.fileno(), 0) as mapping:
                 mapping[:] = b"new"
                 assert mapper.communicate(b"\n")[0] == b"new\n"
-    finally:
-        mount.kill()
+
+
+def test_mapping_of_a_growing_file_gives_no_sigbus_without_passthrough(
+    shared_cluster: Cluster, mounted_directories: Directories, tmp_path: Path
+) -> None:
+    script = """
+import mmap, sys
+for _ in range(200):
+    with open(sys.argv[1], "rb") as file:
+        with mmap.mmap(file.fileno(), 0, prot=mmap.PROT_READ) as mapping:
+            mapping[-1]
+"""
+    directory = mounted_directories[0]
+    with mount_without_passthrough(shared_cluster, tmp_path) as python_command:
+        with open(directory / "file", "ab", 0) as writer, ThreadPoolExecutor() as executor:
+            writer.write(b"x")
+            command = [*python_command, script, f"{tmp_path}/{directory.name}/file"]
+            with repeat_calls(lambda: writer.write(b"x" * 70)):
+                exit_codes = list(executor.map(subprocess.call, 4 * [command]))
+    assert exit_codes == 4 * [0]
 
 
 def test_sendfile_of_a_writable_sparse_file_succeeds_at_the_quota(

@@ -116,24 +116,26 @@ void KernelSizes::RecordSize(KernelNode node, uint64_t size) {
 }
 
 Task<Result<BytesList>> KernelSizes::ReadPages(KernelNode node, FileHandle file, uint64_t offset,
-                                               size_t size) {
+                                               size_t size, std::function<bool()> may_interrupt) {
   const NodeReference state = AcquireNode(node);
   CO_RETURN_IF_ERROR(co_await PreparePageRead(node, file, offset, size));
-  for (int read_count = 0; read_count < kMaxPageReadCount; ++read_count) {
+  for (int read_count = 1;; ++read_count) {
     CO_ASSIGN_OR_RETURN(BytesList data, co_await client_.Read(file, offset, size));
     const uint64_t end_offset = offset + GetTotalSize(data);
-    if (end_offset < offset + size && !co_await PrepareShortPageRead(node, file, end_offset))
-      continue;
     PendingZeroings& zeroings = state->sizes.zeroings;
-    CO_ASSIGN_OR_RETURN(const bool has_waited,
-                        co_await zeroings.WaitForThreads(callers_, offset, end_offset));
-    if (has_waited) continue;
+    Result<bool> must_repeat = true;
+    if (end_offset == offset + size || co_await PrepareShortPageRead(node, file, end_offset))
+      must_repeat = co_await zeroings.WaitForThreads(callers_, offset, end_offset);
+    if (must_repeat.value_or(false)) {
+      if (read_count < kMaxPageReadCount) continue;
+      must_repeat = MakeError(ErrorCode::kInterrupted, "the size of inode={} changes too often",
+                              node.inode());
+    }
+    if (!must_repeat && may_interrupt()) co_return std::unexpected(must_repeat.error());
     for (const uint64_t zeroed_offset : zeroings.ListOffsets(offset, end_offset))
       RecordPadding(node, zeroed_offset);
     co_return data;
   }
-  co_return MakeError(ErrorCode::kInterrupted, "the size of inode={} changes too often",
-                      node.inode());
 }
 
 // The kernel lowers the cached size to `end_offset`, which can be beyond the file's end. If it

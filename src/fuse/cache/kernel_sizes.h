@@ -4,6 +4,7 @@
 #include <absl/container/btree_set.h>
 #include <absl/container/node_hash_map.h>
 
+#include <functional>
 #include <list>
 #include <memory>
 
@@ -71,7 +72,9 @@ class KernelSizes {
   // getattr.
   void RecordSize(CallingThread& request, KernelNode node, uint64_t size);
   // Returns the data for a read into the page cache. The reply must follow without a suspension.
-  Task<Result<BytesList>> ReadPages(KernelNode node, FileHandle file, uint64_t offset, size_t size);
+  // Instead of data that the kernel may briefly zero, it gives kInterrupted if `may_interrupt`.
+  Task<Result<BytesList>> ReadPages(KernelNode node, FileHandle file, uint64_t offset, size_t size,
+                                    std::function<bool()> may_interrupt);
   // Call after the kernel has accepted the reply to a write or a copy, or to a truncation.
   void RecordWrite(KernelNode node, uint64_t end_offset);
   void RecordTruncation(KernelNode node, uint64_t size);

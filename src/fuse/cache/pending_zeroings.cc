@@ -22,7 +22,7 @@ constexpr Duration kThreadTimeout = 2s;
 
 // These calls wait for pages, but get no attributes.
 bool IsTransfer(const SystemCall& call) {
-  return call.is_page_fault || call.number == SYS_sendfile || call.number == SYS_splice ||
+  return call.is_page_fault || call.number == SYS_mmap || IsSpliceCall(call) ||
          call.number == SYS_copy_file_range || IsReadCall(call) || IsWriteCall(call);
 }
 

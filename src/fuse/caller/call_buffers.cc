@@ -55,6 +55,8 @@ bool IsWriteCall(const SystemCall& call) {
   return HasNumber(call, {SYS_write, SYS_pwrite64, SYS_writev, SYS_pwritev, SYS_pwritev2});
 }
 
+bool IsSpliceCall(const SystemCall& call) { return HasNumber(call, {SYS_sendfile, SYS_splice}); }
+
 bool IsVectorCall(const SystemCall& call) {
   return HasNumber(call,
                    {SYS_readv, SYS_preadv, SYS_preadv2, SYS_writev, SYS_pwritev, SYS_pwritev2});

@@ -17,6 +17,7 @@ BufferList SliceBuffers(const BufferList& buffers, size_t offset, size_t size);
 // These cover the calls with an offset, and the vector forms.
 bool IsReadCall(const SystemCall& call);
 bool IsWriteCall(const SystemCall& call);
+bool IsSpliceCall(const SystemCall& call);
 bool IsVectorCall(const SystemCall& call);
 
 // Returns the offset at which `call` has started, or nullopt unless it is a read of `inode`.

@@ -1,4 +1,5 @@
 #include "client/paths.h"
+#include "fuse/caller/call_buffers.h"
 #include "fuse/caller/io_uring_guard.h"
 #include "fuse/names/restarted_create.h"
 #include "fuse/ops/operations.h"
@@ -190,11 +191,18 @@ Task<Status> ReleaseFile(Request& request, KernelNode node, fuse_file_info* file
 Task<Status> ReadIntoPageCache(Request& request, KernelNode node, FileHandle file, uint64_t offset,
                                size_t size) {
   MountState& mount = request.mount();
+  // The kernel turns any error of a page fault into SIGBUS.
+  const auto may_interrupt = [&] {
+    if (mount.page_cache.HasHiddenInode(node.inode())) return true;
+    const auto call = request.inspector().ReadSystemCall(request.thread_id(), node.inode());
+    return call && IsSpliceCall(*call);
+  };
+  const auto read_pages = [&] {
+    return mount.kernel_sizes.ReadPages(node, file, offset, size, may_interrupt);
+  };
   CO_ASSIGN_OR_RETURN(const BytesList data,
                       co_await mount.page_cache.ReadVisiblePages(
-                          file, offset, size,
-                          [&] { return mount.kernel_sizes.ReadPages(node, file, offset, size); },
-                          [&] { return request.is_answered(); }));
+                          file, offset, size, read_pages, [&] { return request.is_answered(); }));
   mount.kernel_sizes.RecordPadding(node, offset + GetTotalSize(data));
   ReplyWithData(request, data, /*allows_threaded_reply=*/false);
   co_return {};

@@ -484,6 +484,11 @@ void PageCache::RecordEviction(const Guard& guard) {
   }
 }
 
+bool PageCache::HasHiddenInode(InodeId inode) const {
+  const FilePointer file = FindFile(inode);
+  return file && file->hidden_inode;
+}
+
 bool PageCache::MayHaveVisiblePages(InodeId inode) const {
   const FilePointer file = FindFile(inode);
   return file && file->has_read_visible_pages;

@@ -58,6 +58,8 @@ class PageCache {
   void RecordEviction(const Guard& guard);
   // Returns whether a visible page was read since the file was last closed by all.
   bool MayHaveVisiblePages(InodeId inode) const;
+  // If not, the file's mappings use its visible pages.
+  bool HasHiddenInode(InodeId inode) const;
   // Returns whether PrepareReadReply would drop pages for data of `version`.
   bool MayHaveOlderPages(InodeId inode, ContentVersion version) const;
   // Returns whether the thread's process has read a page through a file that is open with O_RDWR.

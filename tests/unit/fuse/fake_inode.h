@@ -57,18 +57,24 @@ class FakeInode final : InodeChannel {
     for (int read_count = 0; read_count < 2 && !page_; ++read_count) {
       const Semaphore::Permit lock = co_await page_lock_.Acquire();
       co_await runtime_.Sleep(std::exchange(delay, 0s));
-      if (!page_) status = co_await ReadPage();
+      if (!page_) status = co_await ReadPage(/*may_interrupt=*/true);
     }
     CO_RETURN_IF_ERROR(status);
     co_return PipeBuffer{page_, cached_size_};
+  }
+  // An error stands for SIGBUS.
+  Task<Status> RunPageFault() {
+    const Semaphore::Permit lock = co_await page_lock_.Acquire();
+    co_return co_await ReadPage(/*may_interrupt=*/false);
   }
 
  private:
   static constexpr pid_t kWorkerId = 1000;
 
-  Task<Status> ReadPage() {
+  Task<Status> ReadPage(bool may_interrupt) {
     const uint64_t request_version = version_;
-    const Result<BytesList> data = co_await sizes_.ReadPages(node_, file_, 0, getpagesize());
+    const Result<BytesList> data =
+        co_await sizes_.ReadPages(node_, file_, 0, getpagesize(), [=] { return may_interrupt; });
     failed_read_count_ += data ? 0 : 1;
     CO_RETURN_IF_ERROR(data);
     sizes_.RecordPadding(node_, GetTotalSize(*data));

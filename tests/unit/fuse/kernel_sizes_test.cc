@@ -114,12 +114,27 @@ TEST_F(KernelSizesTest, ThreadWithoutCpuTimeMakesTheCallFailInsteadOfShowingZero
   });
 }
 
-TEST_F(KernelSizesTest, ThreadThatWaitsForThePageInALaterCopyFailsNoRead) {
+TEST_F(KernelSizesTest, PageFaultBesideAZeroingThreadSucceedsAndLeavesNoZeros) {
+  simulator_.Run([&]() -> Task<> {
+    co_await TruncateBesideStat(/*delay=*/1s);
+    co_await CommitAppend("XYZWV");
+    co_await RaiseSize(7);
+    EXPECT_OK(co_await inode_.RunPageFault());
+    co_await tasks_.Join();
+    CO_ASSERT_OK_AND_ASSIGN(const auto buffer, co_await inode_.RunSplice());
+    EXPECT_EQ(buffer.ReadContent(), "abXYZWV");
+  });
+}
+
+class LaterCallTest : public KernelSizesTest, public testing::WithParamInterface<uint64_t> {};
+INSTANTIATE_TEST_SUITE_P(Calls, LaterCallTest, testing::Values(SYS_sendfile, SYS_mmap));
+
+TEST_P(LaterCallTest, ThreadThatWaitsForThePageFailsNoRead) {
   simulator_.Run([&]() -> Task<> {
     co_await TruncateBesideStat(/*delay=*/0s);
     co_await tasks_.Join();
     GetThread(kThread) = {.state = ThreadState::kUninterruptible,
-                          .call = {.number = SYS_sendfile},
+                          .call = {.number = GetParam()},
                           .is_blocked_on_page = true};
     co_await CommitAppend("XYZWV");
     co_await RaiseSize(7);
