@@ -116,7 +116,7 @@ std::string FormatClusterConfig(const ClusterConfig& config) {
     text += fmt::format("directory_split_entries = {}\n", config.directory_split_entries);
   }
   if (config.require_encryption) text += "require_encryption = true\n";
-  if (config.relay_hot_reads) text += "relay_hot_reads = true\n";
+  if (!config.relay_hot_reads) text += "relay_hot_reads = false\n";
   for (const NodeConfig& node : config.nodes) text += FormatNodeConfig(node);
   return text;
 }

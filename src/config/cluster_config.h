@@ -65,10 +65,9 @@ struct ClusterConfig {
   // no protocol 4; add it after `cluster upgrade`. See journal/encryption-in-transit.md.
   bool require_encryption = false;
   // Spreads the reads of a file that many clients read at once over other storage nodes, so that
-  // its three replicas do not limit them. Off by default, because it makes unrelated writes 2 to 5
-  // times slower meanwhile, and is not tested with evicted clients. Turn it on if hundreds of hosts
-  // start a program or read a reference file at the same time. See journal/hot-read-relays.md.
-  bool relay_hot_reads = false;
+  // its three replicas do not limit them. It applies from feature level 2 on. See
+  // journal/hot-read-relays.md.
+  bool relay_hot_reads = true;
   std::vector<NodeConfig> nodes;
 
   bool operator==(const ClusterConfig&) const = default;

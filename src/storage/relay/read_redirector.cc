@@ -42,8 +42,9 @@ ReadKey MakeReadKey(const pb::ReadSegmentRequest& request) {
 std::optional<NodeId> ReadRedirector::ChooseRelay(const ClusterMap& map, InstanceId reader_id,
                                                   const pb::ReadSegmentRequest& request,
                                                   TimePoint now) {
-  if (!options_.is_enabled || request.relay_attempt() == 0 ||
-      request.length() < options_.min_length) {
+  // Below level 2, the chosen node may run a release that cannot relay.
+  if (!options_.is_enabled || map.feature_level() < FeatureLevel::kLevel2 ||
+      request.relay_attempt() == 0 || request.length() < options_.min_length) {
     return std::nullopt;
   }
   const Demand demand = CountRead(reader_id, MakeReadKey(request), now);

@@ -5,7 +5,7 @@
 namespace epochfs {
 
 struct ReadRelayOptions {
-  bool is_enabled = false;  // See ClusterConfig::relay_hot_reads.
+  bool is_enabled = true;  // See ClusterConfig::relay_hot_reads.
   // A shorter read costs a node about as much as its redirection.
   uint64_t min_length = 32 * kKiB;
   // A range is hot once about this many instances have read it at one node within 1 to 2 s.

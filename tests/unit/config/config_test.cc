@@ -112,6 +112,8 @@ TEST_F(ConfigTest, FormattedConfigLoadsUnchanged) {
   Result<ClusterConfig> config = ExpandInventory(WriteFile(kInventory));
   ASSERT_OK(config);
   config->repair_delay_seconds = 5;
+  EXPECT_TRUE(config->relay_hot_reads);
+  config->relay_hot_reads = false;
   config->nodes.back().data_directory = "/quote\" backslash\\ newline\n é";
   config->nodes.back().memory_budget_bytes = kGiB + 1;
   const Result<ClusterConfig> loaded = LoadClusterConfig(WriteFile(FormatClusterConfig(*config)));

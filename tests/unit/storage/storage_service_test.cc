@@ -51,6 +51,26 @@ TEST_F(StorageServiceTest, RefusesOversizedReadsAndDeletionsByClients) {
   });
 }
 
+// A relay fetches with the server key, which may read every pool.
+TEST_F(StorageServiceTest, RelaysOnlyTheDataPoolToClients) {
+  simulator().Run([&]() -> Task<> {
+    CO_ASSERT_OK(co_await Append(node_a_, grant_, 0, kRecordSize));
+    pb::ReadSegmentRequest request;
+    request.set_history_id(map().history_id());
+    request.set_segment_id(grant_.segment_id());
+    request.set_length(kRecordSize);
+    request.set_is_relayed(true);
+    for (const PoolId pool_id : {PoolId::kMetadata, PoolId::kFeed}) {
+      request.set_group_id(ToInteger(map().groups(pool_id).front().group_id));
+      EXPECT_ERROR(co_await writer().Call(kReadSegment, GetAddress(node_b_), request),
+                   ErrorCode::kNotPermitted);
+    }
+    CO_ASSERT_OK(co_await Append(node_b_, grant_, 0, kRecordSize));
+    request.set_group_id(grant_.group_id());
+    EXPECT_OK(co_await writer().Call(kReadSegment, GetAddress(node_b_), request));
+  });
+}
+
 TEST_F(StorageServiceTest, ParkedAppendDelaysOnlyItsOwnSegment) {
   simulator().Run([&]() -> Task<> {
     WithholdMaps(node_a_);

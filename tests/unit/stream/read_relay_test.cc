@@ -11,14 +11,16 @@ namespace {
 
 constexpr uint32_t kNodeCount = 12;
 constexpr size_t kFileSize = 64 * kKiB;
-constexpr ReadRelayOptions kEagerRelay{
-    .is_enabled = true, .min_reader_count = 3, .direct_bytes_per_second = 1};
+constexpr ReadRelayOptions kEagerRelay{.min_reader_count = 3, .direct_bytes_per_second = 1};
 
 class RelayFixture {
  public:
-  RelayFixture(size_t reader_count, const StorageNodeOptions& node_options, uint64_t seed = 1)
+  RelayFixture(size_t reader_count, const StorageNodeOptions& node_options, uint64_t seed = 1,
+               FeatureLevel feature_level = FeatureLevel::kLevel2)
       : simulator_(seed),
-        cluster_(simulator_, {.storage_node_count = kNodeCount, .storage = node_options}),
+        cluster_(simulator_, {.storage_node_count = kNodeCount,
+                              .storage = node_options,
+                              .map = {.feature_level = feature_level}}),
         writer_(cluster_.AddClient()) {
     for (size_t index = 0; index < reader_count; ++index) readers_.push_back(&cluster_.AddClient());
   }
@@ -61,11 +63,16 @@ class RelayFixture {
   std::string content_;
 };
 
-TEST(ReadRelayTest, ThreeReplicasServeAllReadersByDefault) {
-  RelayFixture fixture(/*reader_count=*/120, {});
-  fixture.WriteNewContent();
-  EXPECT_GE(fixture.ReadOnAllClients(), 1.0 / 3);
-  EXPECT_EQ(fixture.GetRelayedCount(), 0);
+TEST(ReadRelayTest, ThreeReplicasServeAllReadersIfDisabledOrAtLevel1) {
+  for (const auto& [is_enabled, feature_level] :
+       {std::pair(false, FeatureLevel::kLevel2), std::pair(true, FeatureLevel::kLevel1)}) {
+    ReadRelayOptions options = kEagerRelay;
+    options.is_enabled = is_enabled;
+    RelayFixture fixture(/*reader_count=*/120, {.read_relay = options}, /*seed=*/1, feature_level);
+    fixture.WriteNewContent();
+    EXPECT_GE(fixture.ReadOnAllClients(), 1.0 / 3);
+    EXPECT_EQ(fixture.GetRelayedCount() + fixture.GetBypassCount(), 0);
+  }
 }
 
 TEST(ReadRelayTest, SpreadsAHotFileOverOtherNodes) {
@@ -78,9 +85,8 @@ TEST(ReadRelayTest, SpreadsAHotFileOverOtherNodes) {
 TEST(ReadRelayTest, RedirectsNeitherFewReadersNorALowRate) {
   for (const auto& [reader_count, bytes_per_second] :
        {std::pair(7, uint64_t{1}), std::pair(120, ReadRelayOptions().direct_bytes_per_second)}) {
-    RelayFixture fixture(
-        reader_count,
-        {.read_relay = {.is_enabled = true, .direct_bytes_per_second = bytes_per_second}});
+    RelayFixture fixture(reader_count,
+                         {.read_relay = {.direct_bytes_per_second = bytes_per_second}});
     fixture.WriteNewContent();
     fixture.ReadOnAllClients();
     EXPECT_EQ(fixture.GetRelayedCount() + fixture.GetBypassCount(), 0);
