@@ -69,4 +69,18 @@ coded; growth through all four codes with a paused reader; data of release 0.2.0
 | After two dead nodes of eight were replaced, coding stopped, while `status` showed `ok` and 6+3 | The dead nodes still counted, so the 4+2 groups were retired for a code that eight nodes cannot store | The code must fit without the nodes that no group needs. Not counting them at all was tried first, and stopped coding on five of six nodes |
 | After a drain from ten nodes to nine, half of the new stripes were 6+3, which no node was left to repair, while `status` showed 4+2 | A group stayed active if it was exactly as wide as the cluster | It is retired. Wider groups with a spare domain stay, so one lost node in 16 equal racks does not retire 12+3 |
 
-Not tested: network partitions, power loss on real disks, failure domains of several nodes, snapshots and clones, a shard's rollback, and more than 400 MiB of data.
+### The second test
+
+Another model tested the default, the pacing and the comparison by headers, again on real processes and tmpfs. It found no lost or changed byte within the guarantee.
+
+| Run | Result |
+| --- | --- |
+| Default settings, six nodes over 75% full | No policy at 9.9 GiB, and 3+2 at 10.1 GiB. Coding began after 10 minutes and took a minute, with three kills. All bytes were right after two disks were erased |
+| 43 faults while a writer kept the encoding paced: kills, `--off`, two erased disks, two damaged sources, partitions, and two erased domains of two nodes each | All files were right, `fsck` ended clean, and all space returned |
+| Clones and snapshots of coded files across a forced map restore and seven rollbacks of all six disks | No wrong byte. What was readable afterwards stayed so through deletions, coding and two erased disks. In three of them, shards had lost their checkpoints and stayed down, as documented |
+| Six nodes with empty coded groups, drained or lost down to three | The health returned to `ok` |
+
+Beyond the guarantee, one rollback made a file unreadable whose replicas were on the old disks. The probable cause: it was coded after the copy, and its shard kept that change, so the shard
+released the replicas of a stripe that no longer existed. The release checks that the members are available, not that they have the fragments.
+
+Not tested: power loss on real disks, and on real processes, replicas that differ but have valid checksums.

@@ -35,7 +35,15 @@ damaged replicas. It ran 44 rounds on six nodes, 29 with erasure coding turned o
 every hedge went to that relay. In two runs of two, reads of groups without that node took 50 s, until the disk responded; without relays they took 0.3 s. With the separate buffer they take 0.7 s.
 A reader also returns to the group after 10 s. Test: `HungDiskOfTheOnlyRelayDelaysNoRead`.
 
-Evicted clients and forged relay requests were not tested.
+### The second test, and the default
+
+Another model had 30 mounts read a file of 8 MiB at once, after each replacement or overwrite, on seven nodes. In 114 rounds, relays returned over 4 GiB. The rounds had killed, paused, erased
+or damaged relays and members, relays that were cut off from two members, evictions during the reads, a deletion or replacement of the open file, a snapshot, and coding. **All bytes were right,** and the slowest
+round took 1.1 s. An evicted client's old descriptors gave `EIO`, and those of a revoked key `EACCES`. After the accepted loss of all three members, reads gave the right bytes or `EIO`.
+A relay fetches with the server key, but checks the reader's role first (`RelaysOnlyTheDataPoolToClients`).
+
+Relays are therefore the default at feature level 2. The gain at the design size outweighs the slower unrelated writes on 64 nodes, which last only as long as the reads.
+The fragments of coded segments are not relayed, so a file that is older than the coding delay may gain less. That is not measured.
 
 ## Measurements
 

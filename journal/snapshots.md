@@ -103,8 +103,20 @@ An independent test, by a model, ran real processes on one machine with checkers
 
 The faults of the first two rows were kills and pauses of servers and mounts, kills of all nodes, erased disks, evictions, an added shard and full pools,
 with and without coding and splits. New mounts read the remaining snapshots again after others had been deleted. `fsck` was clean, and the pool ended empty.
-Nothing was lost or changed. Rollbacks and power loss were not tested.
+Nothing was lost or changed. Power loss was not tested.
 
 It found one leak. `DIR/.snapshots/NAME` applied only the modes from `DIR` down. Once a private home directory was opened, or a directory
 was moved out of it, every user could read files that had been removed before. The lookup of `NAME` now checks the ancestors of that time. It stops at the mount's root,
 because a mount of a subdirectory often has private ancestors. A bind mount below a private directory gets `EACCES` instead.
+
+A second test, by another model, found no fault on real processes:
+
+| Run | Amount |
+| --- | --- |
+| The random calls above, with 19 partitions of shards, map servers and nodes during creations and deletions | 2 runs, 71,000 calls, 83 snapshots |
+| Listings of a split directory of up to 91,524 entries in five snapshots, one of which was deleted meanwhile | 371 listings, 16 kills and pauses of metadata servers |
+| A schedule, with all metadata servers killed at the start of each minute | Five intervals; it kept two, and the manual snapshots |
+| Kills, pauses and erased disks when an idle shard wrote a table or a checkpoint after deletions | 6 faults; all rows were right after recovery from the checkpoints |
+| [Rollbacks](erasure-coding.md#the-second-test) | A snapshot that only some shards had lost was listed as `damaged`, and gave the right bytes or `EIO` |
+
+A client that renews its lease but never commits was tested only in the simulator.
