@@ -2,7 +2,7 @@
 
 ## Problem
 
-A commit was followed by a synced mark ([damaged-last-commit.md](damaged-last-commit.md)), so each call waited for two synced writes in
+A commit was followed by a synced mark ([damaged-last-commit.md](bugs/damaged-last-commit.md)), so each call waited for two synced writes in
 series. Programs that write 4 or 8 KiB per call ran at that latency.
 
 All figures are from otherwise idle 32-vCPU AMD EPYC virtual machines with one virtio disk (ext4 without a journal, no FUA). A temporary build
@@ -73,7 +73,7 @@ A new client compared every file with the acknowledgements.
 Those 160 rounds had 852 interrupted writes. In 21 of them the third disk was full, and two clusters were upgraded from 0.2.0 under load. No write was lost, changed or
 applied after its refusal, no deleted file returned, and every node started. Only one round, with a truncated container, failed the disk check.
 
-Reading the code gave one find, which does not depend on copies: [a refused write hid damage](damaged-last-commit.md#a-refused-write-hid-damage).
+Reading the code gave one find, which does not depend on copies: [a refused write hid damage](bugs/damaged-last-commit.md#a-refused-write-hid-damage).
 
 ## What limits the calls
 

@@ -36,8 +36,8 @@ Only unit tests cover the key change after 64 GiB.
 
 ## The library
 
-The C library runs inside programs that fork and exit while its thread works ([exit](library-crash-at-exit.md),
-[fork](forked-child-deadlock.md)). A small C program forked 1,000 children while two threads repeated an operation. Each child
+The C library runs inside programs that fork and exit while its thread works ([exit](bugs/library-crash-at-exit.md),
+[fork](bugs/forked-child-deadlock.md)). A small C program forked 1,000 children while two threads repeated an operation. Each child
 ran that operation once, and counted as hung after 6 s.
 
 | Hung children of 1,000 | Create a GCM context and set its key | The same after an X25519 multiplication |

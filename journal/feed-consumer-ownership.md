@@ -30,4 +30,4 @@ that has lost its lease is refused, so two slow consumers cannot alternate witho
 ## Cost and limits
 
 A restarted library consumer's first acknowledgement on each shard waits up to 4 s; its reads do not.
-[feed-consumer-takeover.md](feed-consumer-takeover.md) has the bugs of this design and its later changes.
+[feed-consumer-takeover.md](bugs/feed-consumer-takeover.md) has the bugs of this design and its later changes.

@@ -17,7 +17,7 @@ that shard's cursor.
 
 ## What cannot be fixed
 
-A process that has ended is still [not protected](feed-consumer-takeover.md#what-cannot-be-fixed) from another with its name and key.
+A process that has ended is still [not protected](bugs/feed-consumer-takeover.md#what-cannot-be-fixed) from another with its name and key.
 Three more designs were rejected by reasoning:
 
 | Design | Why it fails |

@@ -11,7 +11,7 @@ The README of 0b0c266 lists 15 losses (L), 29 wrong answers (W) and 2 security i
 | Protocol | The servers receive the same as in a case that must succeed |
 | No request | The kernel answers without the mount |
 
-The proofs are in the reviews of [mappings](limits-of-mappings.md), [calls and names](accounted-mount-calls.md), and [restores and keys](limits-of-restores-and-keys.md).
+The proofs are in the reviews of [mappings](limits-of-mappings.md), [calls and names](accounted-mount-calls.md), and [restores and keys](bugs/limits-of-restores-and-keys.md).
 
 | Entry | Case | Outcome | Tests |
 | --- | --- | --- | --- |
@@ -65,7 +65,7 @@ The proofs are in the reviews of [mappings](limits-of-mappings.md), [calls and n
 \* An expected failure, which shows the limit. The tests of L13 and W25 cover only the detected cases.
 
 The real-process tests of the fixed entries were run against 0.2.0, and each failed in at least one of its cases, with these exceptions. Those of L2 depend on a race, and passed in
-four runs; [they failed](zeroing-after-a-size-reply.md) when that release was made. That of W4 passed in one run, and failed in 4 of 6 on a later build without its fix. Those of L15 could not run without that release's library.
+four runs; [they failed](bugs/zeroing-after-a-size-reply.md) when that release was made. That of W4 passed in one run, and failed in 4 of 6 on a later build without its fix. Those of L15 could not run without that release's library.
 
 **Open.** A write above 256 MiB is applied request by request if its buffer takes 5 s to load, or is a mapping of the same file. So is any split write with an invalid or changing buffer, which is its program's
 fault. The fence of L8 does not reach a holder that changes files through another mount point, which is another client, nor the successor of a mount of 0.2.0.

@@ -15,4 +15,4 @@ After `hidden-inode.md`, each remaining known issue of the kernel's caches was c
 | `stat` during the same mount's truncation gives an old size | No request | Linux 7.3 limits the result to the cached size meanwhile |
 | `F_GETLK` gives a process id for an open file description lock | No request | Both kinds arrive as the same request, with an opaque owner |
 
-Zeros in place of an append after a remote truncation were [fixed later](zeros-in-spliced-pages.md).
+Zeros in place of an append after a remote truncation were [fixed later](bugs/zeros-in-spliced-pages.md).

@@ -57,7 +57,7 @@ put all clients into synchronous commits again and again, and the failed attempt
 - A read during a freeze took 1 s in a test. It needed the deferred close of another client's stream, which is a change.
 - The first refusals of removals on full nodes ended by themselves, because the shard compacts its journal.
 - After all files and snapshots were deleted from six nodes of 16 MiB, one stayed full, although no pool did. The metadata pool
-  kept 6.3 MB for ten minutes and `fsck` found no undo row. A checkpoint [has deleted rows](deleted-rows-on-a-full-pool.md) until the
+  kept 6.3 MB for ten minutes and `fsck` found no undo row. A checkpoint [has deleted rows](bugs/deleted-rows-on-a-full-pool.md) until the
   database compacts them, also without snapshots.
 - One of 970 simulated seeds failed the check of barriers. A replaced server had resumed, and had run a request between
   receiving the map and its deactivation. It never sent that grant, and now runs no transaction at that point.

@@ -15,7 +15,7 @@ The flag applies to every asynchronous read and write of the connection, and no 
 
 By the kernel's source, it would also cost more than it gains:
 
-- A request's thread is no longer blocked in the call that sent it. Appends, split writes and [pinned pages](active-reads.md) all rely on that, so a thread's
+- A request's thread is no longer blocked in the call that sent it. Appends, split writes and [pinned pages](bugs/active-reads.md) all rely on that, so a thread's
   later `write` could lend its flags or buffer to its earlier AIO request.
 - Every part of every pending write must be in the mount's memory, up to 4 GiB. Atomic AIO writes of 2 GiB need 58 MiB now.
 - On 6.12 it covers only `O_DIRECT`, so the other writes would be refused there anyway.

@@ -12,7 +12,7 @@ Each entry has a consecutive index, and the number of entries that were synced b
 written. Containers end with a seal and name their predecessor. So damage is a torn write only in
 the last commit of a log. After one idle second a marker entry closes that window too. A second
 sync per commit would close it entirely and halve the append rate; it came later
-([damaged-last-commit.md](damaged-last-commit.md)).
+([damaged-last-commit.md](bugs/damaged-last-commit.md)).
 
 Two cases needed more:
 

@@ -292,7 +292,7 @@ Besides the shared directory, one directory with 154 entries split, probably the
 
 ## More vCPUs for clients, 0385055a
 
-This build overlaps journal batches, lets the kernel cache directories for 50 ms, and has the new [link counts](link-count-of-a-split-directory.md). It ran on 119 client hosts of 4 vCPUs, 48 storage hosts of 2 and 39 of 3,
+This build overlaps journal batches, lets the kernel cache directories for 50 ms, and has the new [link counts](bugs/link-count-of-a-split-directory.md). It ran on 119 client hosts of 4 vCPUs, 48 storage hosts of 2 and 39 of 3,
 and 32 metadata hosts of 3: 798 vCPUs. These machines were about a quarter slower than the previous ones, judged by the tunnel's CPU time per packet.
 
 | Run | Files/s | Create to close: p50, p99 (ms) | Busy: client, storage, metadata hosts | Steal of client hosts: median, most |

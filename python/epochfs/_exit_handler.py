@@ -1,4 +1,4 @@
-"""Runs code at three stages of the interpreter's exit. See journal/python-exit-order.md."""
+"""Runs code at three stages of the interpreter's exit. See journal/bugs/python-exit-order.md."""
 
 import atexit
 import multiprocessing

@@ -1,7 +1,7 @@
 """Finds the objects that buffer data for a file, such as a TextIOWrapper around a GzipFile.
 
 fsspec and applications create them, and a file has no reference to its wrappers, so only the
-garbage collector can list them. See journal/python-file-wrappers.md.
+garbage collector can list them. See journal/bugs/python-file-wrappers.md.
 """
 
 import gc

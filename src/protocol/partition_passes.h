@@ -1,5 +1,5 @@
 // A pass is the sum of a directory's partitions, each read at its own time. These functions find a
-// link count that the directory really had. See journal/link-count-of-a-split-directory.md.
+// link count that the directory really had. See journal/bugs/link-count-of-a-split-directory.md.
 #pragma once
 
 #include <span>

@@ -1,4 +1,4 @@
-"""Metadata that exceeds the SSD nodes. See journal/full-ssd-nodes.md."""
+"""Metadata that exceeds the SSD nodes. See journal/bugs/full-ssd-nodes.md."""
 
 import os
 import re

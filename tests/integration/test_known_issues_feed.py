@@ -1,4 +1,4 @@
-"""Open limits of the change feed. See journal/feed-open-limits.md."""
+"""Open limits of the change feed. See journal/bugs/feed-open-limits.md."""
 
 import time
 

@@ -1,6 +1,6 @@
 """Open bugs of replies that the kernel applies late. Each test asserts the correct behavior.
 
-See journal/zeroing-after-the-reply.md and journal/starved-and-unknown-callers.md.
+See journal/bugs/zeroing-after-the-reply.md and journal/bugs/starved-and-unknown-callers.md.
 """
 
 import os

@@ -1,4 +1,4 @@
-"""Open bugs of names and hard links. See journal/open-limits-of-names.md."""
+"""Open bugs of names and hard links. See journal/bugs/open-limits-of-names.md."""
 
 import fcntl
 

@@ -17,7 +17,7 @@ THREAD_COUNT = 800
 def test_threads_of_an_overloading_process_get_similar_shares(
     mounted_directories: Directories,
 ) -> None:
-    """See journal/load-steps-and-thread-shares.md."""
+    """See journal/bugs/load-steps-and-thread-shares.md."""
     barrier = threading.Barrier(THREAD_COUNT, timeout=60)
 
     def count_writes(index: int) -> int:

@@ -1,4 +1,4 @@
-"""Open limits of quotas. See journal/unlink-beside-a-dead-client.md."""
+"""Open limits of quotas. See journal/bugs/unlink-beside-a-dead-client.md."""
 
 import os
 from collections.abc import Callable

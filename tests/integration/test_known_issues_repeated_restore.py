@@ -1,4 +1,4 @@
-"""Open limits of `map restore`. See journal/mirror-of-an-earlier-restore.md."""
+"""Open limits of `map restore`. See journal/bugs/mirror-of-an-earlier-restore.md."""
 
 import re
 import shutil
@@ -57,7 +57,7 @@ def test_node_that_joined_only_the_first_of_two_restores_causes_no_halt(
 def test_forced_restore_of_a_backup_from_before_two_restores_advances_the_epoch(
     unstarted_cluster: Cluster,
 ) -> None:
-    """See journal/backup-from-before-two-restores.md."""
+    """See journal/bugs/backup-from-before-two-restores.md."""
 
     def restore_map(*arguments: str) -> int:
         start_until_halted(cluster)

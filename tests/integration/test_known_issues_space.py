@@ -1,4 +1,4 @@
-"""Open limits of full pools. See journal/space-open-limits.md."""
+"""Open limits of full pools. See journal/bugs/space-open-limits.md."""
 
 import os
 from concurrent.futures import ThreadPoolExecutor

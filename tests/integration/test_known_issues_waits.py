@@ -1,4 +1,4 @@
-"""Open limits of locks and split directories. See journal/open-limits-of-shared-state.md."""
+"""Open limits of locks and split directories. See journal/bugs/open-limits-of-shared-state.md."""
 
 import fcntl
 import tempfile

@@ -14,3 +14,9 @@ def test_readme_lists_every_page() -> None:
     readme = (REPOSITORY_DIRECTORY / "README.md").read_text()
     names = [page.name for page in REPOSITORY_DIRECTORY.glob("docs/*.md")]
     assert [name for name in names if f"](docs/{name})" not in readme] == []
+
+
+def test_journal_index_lists_every_design_decision() -> None:
+    index = (REPOSITORY_DIRECTORY / "journal/README.md").read_text()
+    names = [page.name for page in REPOSITORY_DIRECTORY.glob("journal/*.md")]
+    assert [name for name in names if f"]({name})" not in index] == ["README.md"]

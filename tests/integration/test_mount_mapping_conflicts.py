@@ -172,7 +172,7 @@ def test_sqlite_wal_keeps_the_rows_of_two_clients(mounted_directories: Directori
 def test_sendfile_does_not_stall_beside_writes(
     shared_mounts: tuple[Mount, Mount], mounted_directories: Directories
 ) -> None:
-    """See journal/side-effects-of-the-internal-open.md."""
+    """See journal/bugs/side-effects-of-the-internal-open.md."""
 
     def run_calls(is_writer: bool) -> None:
         while time.monotonic() < deadline:

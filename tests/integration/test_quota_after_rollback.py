@@ -1,6 +1,6 @@
 """A quota's file count after the loss of one shard's part of `mkdir` calls across shards.
 
-See journal/quota-count-after-a-rollback.md.
+See journal/bugs/quota-count-after-a-rollback.md.
 """
 
 import errno

@@ -7,7 +7,7 @@ namespace epochfs {
 
 // A record's time selects the names of its ancestors, which can be on any shard. These functions
 // order a directory's rename with the other shards' records, whatever the clock skew. Both wait for
-// every shard, unless `shard` has no consumer. See journal/feed-paths-and-clocks.md.
+// every shard, unless `shard` has no consumer. See journal/bugs/feed-paths-and-clocks.md.
 
 // Makes the later times of `shard` exceed those of every shard's committed records.
 Task<Status> CollectClocks(const ShardContext& shard);

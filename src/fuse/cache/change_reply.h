@@ -15,7 +15,7 @@ namespace epochfs::fuse {
 //
 // Each of those calls but a create holds the file's inode lock until then. So the proof is the
 // thread's state in /proc, or another acquisition of that lock, such as the mount's lock probe.
-// See journal/starved-and-unknown-callers.md.
+// See journal/bugs/starved-and-unknown-callers.md.
 class ChangeReply {
  public:
   enum class Stage : uint8_t {

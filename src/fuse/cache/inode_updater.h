@@ -22,7 +22,7 @@ inline constexpr Duration kRootLockTimeout = 1s;
 inline constexpr const char* kInodePathPrefix = ".epochfs-inode-";
 
 // Changes what the kernel has cached of the visible inodes. No notification lowers the size or sets
-// the owner, so for those a worker calls statx. See journal/confirmation-after-a-timeout.md.
+// the owner, so for those a worker calls statx. See journal/bugs/confirmation-after-a-timeout.md.
 class InodeUpdater final : public InodeChannel {
  public:
   // Without CAP_DAC_READ_SEARCH, the mount cannot open `node` by its id. It then uses a descriptor

@@ -2,7 +2,7 @@
 //
 // `link` fails with ENOENT, without a request, if that count is 0. After an unlink or a replacing
 // rename, the kernel decrements its count, which may lack another client's link, or already include
-// that removal. See journal/link-after-an-unlink.md.
+// that removal. See journal/bugs/link-after-an-unlink.md.
 #pragma once
 
 #include <list>

@@ -31,7 +31,7 @@ namespace epochfs::fuse {
 class KernelSizes {
  public:
   // The cached size of an evicted node, which no other client's change updates. It makes the kernel
-  // send each read, which then fails. See journal/evicted-descriptor-end-of-file.md.
+  // send each read, which then fails. See journal/bugs/evicted-descriptor-end-of-file.md.
   static constexpr uint64_t kEvictedSize = kMaxFileSize;
 
   KernelSizes(CallerContext& callers, Client& client, InodeChannel& kernel, ReplyTable& table)

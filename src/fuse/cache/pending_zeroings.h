@@ -12,7 +12,7 @@ namespace epochfs::fuse {
 //
 // Such a thread stores the size, then waits for the lock of the page at that offset, and zeroes the
 // rest of it. By then the page can have a later append, and be in a pipe. That is harmless until
-// the kernel is told a larger size. See journal/zeros-in-spliced-pages.md.
+// the kernel is told a larger size. See journal/bugs/zeros-in-spliced-pages.md.
 class PendingZeroings {
  public:
   // Call directly before the reply with `size`. It `is_exposed` if a larger size may follow unseen.

@@ -4,7 +4,7 @@
 // negative entry for the name. A walk that finds it unhashes it without a request, and /proc then
 // shows the new file as deleted. So that lookup waits for the earlier walks, and later walks whose
 // path has the name wait in their getattr of the parent, instead of on its lock. This only delays
-// replies, for a bounded time. See journal/create-beside-a-lookup.md.
+// replies, for a bounded time. See journal/bugs/create-beside-a-lookup.md.
 #pragma once
 
 #include <absl/container/btree_map.h>

@@ -3,7 +3,7 @@
 // Such a rename needs every shard while the feed has a consumer, and the kernel runs one rename
 // between directories at a time. So if a shard is unresponsive, the call restarts with ESTALE. The
 // path walk of its second attempt waits instead, which holds no lock. See
-// journal/deferred-renames.md.
+// journal/bugs/deferred-renames.md.
 #pragma once
 
 #include <absl/functional/function_ref.h>

@@ -3,7 +3,7 @@
 // The kernel resolves `..` from its own entries, but first sends a getattr for the permission
 // check. If that shows another parent, a worker thread looks up the new path and gets the old node,
 // which makes the kernel move its entry. Only the worker can then get the ESTALE that
-// directory_nodes.h describes. See journal/parent-of-a-moved-directory.md.
+// directory_nodes.h describes. See journal/bugs/parent-of-a-moved-directory.md.
 #pragma once
 
 #include <absl/functional/function_ref.h>

@@ -4,7 +4,7 @@
 // name after it has moved the entry, it unhashes that under its new name, and getcwd fails. So the
 // reply to a rename waits for the path walks that may have reached the entry. Each walk first sends
 // a getattr for the parent, which meanwhile waits until the entry has moved. This only delays
-// replies, for a bounded time. See journal/rename-beside-a-lookup.md.
+// replies, for a bounded time. See journal/bugs/rename-beside-a-lookup.md.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>

@@ -11,7 +11,7 @@ struct MountState;
 
 // Brings the kernel's pages, size and owner of an open file up to date before another client's
 // change returns. Mappings, copies, asynchronous reads, appends and fchmod use them without any
-// request. See journal/kernel-file-cache.md and journal/confirmation-after-a-timeout.md.
+// request. See journal/kernel-file-cache.md and journal/bugs/confirmation-after-a-timeout.md.
 class KernelCacheUpdater final : private KernelCacheObserver {
  public:
   explicit KernelCacheUpdater(MountState& mount);

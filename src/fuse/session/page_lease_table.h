@@ -12,7 +12,7 @@ namespace epochfs::fuse {
 
 // The files that have cached pages, each with the end of its lease. Child processes share this
 // table, so that the watchdog can drop the pages of a stopped or ended mount. See
-// journal/pages-of-a-stopped-mount.md.
+// journal/bugs/pages-of-a-stopped-mount.md.
 class PageLeaseTable {
  public:
   struct Entry {

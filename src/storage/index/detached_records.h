@@ -17,7 +17,7 @@ class IndexCheckpoint;
 
 // The records that the replay of a damaged disk found after a gap in their segments. They are in no
 // segment and count as garbage, but may be the only copies, so their containers are not reclaimed
-// until the group has caught up. See journal/records-after-a-gap.md.
+// until the group has caught up. See journal/bugs/records-after-a-gap.md.
 class DetachedRecords {
  public:
   // Bounds the checkpoint row and ListSegmentsResponse.detached_segment_ids.

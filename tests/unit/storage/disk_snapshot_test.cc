@@ -1,4 +1,4 @@
-// Snapshots of running nodes. See journal/snapshot-of-a-running-node.md.
+// Snapshots of running nodes. See journal/bugs/snapshot-of-a-running-node.md.
 #include "unit/storage/group_test_fixture.h"
 
 namespace epochfs {

@@ -16,5 +16,5 @@ an exit handler would hang an earlier registered handler that writes or disconne
 **Tests.** `test_c_library_works_after_exit_handlers` (crashed before), and comparisons with OpenSSL's own HMAC and
 GCM in `frame_test.cc`.
 
-**Cost.** [Nettle has since replaced them](encryption-in-transit.md). Those functions are deprecated in OpenSSL 3 and bypass a FIPS provider. Each HMAC hashes two more blocks,
+**Cost.** [Nettle has since replaced them](../encryption-in-transit.md). Those functions are deprecated in OpenSSL 3 and bypass a FIPS provider. Each HMAC hashes two more blocks,
 and the one AES block per frame does not use AES-NI; neither was measured.

@@ -1,6 +1,6 @@
 # Damage to the last commit of a log
 
-Found by a model's review of the recovery design ([storage-recovery.md](storage-recovery.md)).
+Found by a model's review of the recovery design ([storage-recovery.md](../storage-recovery.md)).
 
 ## How it showed
 
@@ -45,7 +45,7 @@ Limit: the loss is still silent if the disk loses both the commit and its mark, 
 Tests: `test_lost_records.py`, `AcknowledgedLastCommitTest`, `ReportsZeroedBlocksAtTheEndOfALog` and `ReportsTheLossOfTheNewestContainer`.
 `AdmittedAppendsDrainBeforeTheEpochIsAdopted` gives each disk operation 1 s within a timeout of 4 s, so it now creates the container first.
 
-Small commits later got a parallel copy instead ([commit-copies.md](commit-copies.md)).
+Small commits later got a parallel copy instead ([commit-copies.md](../commit-copies.md)).
 
 Cost: a second synced write, of 4 KiB, in the latency of each commit. Median latency of a library append on three nodes, in three
 alternating runs on an overloaded machine:

@@ -1,7 +1,7 @@
 # Load steps and thread shares: a search for a hang
 
 A review of the journal, by a model, listed two suspects: a load step that had not drained after 45 s
-([uneven-machines.md](uneven-machines.md)), and threads that an overloaded mount starves ([mount-fairness.md](mount-fairness.md)).
+([uneven-machines.md](../uneven-machines.md)), and threads that an overloaded mount starves ([mount-fairness.md](../mount-fairness.md)).
 Both were run once at 0dca225, with 4 metadata servers and 6 storage nodes. All processes were pinned to 4 cores of a
 shared machine with a load average of about 40, so the figures are only an indication.
 

@@ -1,6 +1,6 @@
 # Compaction and the full flags of the other pools
 
-Both bugs came with [compaction on full pools](compaction-and-full-pools.md), and were in no release.
+Both bugs came with [compaction on full pools](../compaction-and-full-pools.md), and were in no release.
 
 ## Renames failed while only the data pool was full
 

@@ -11,7 +11,7 @@ journal's reserve on the full nodes, which do receive its writes in such an outa
 
 **Test.** `UsageAfterOutageTest.SpaceOfADownNodeCountsForTheTimeOfARestart` fails without the fix.
 
-**Cost.** If that node stays down, writes waited for the repair delay before they failed. That wait is now [limited](bounded-wait-for-space.md).
+**Cost.** If that node stays down, writes waited for the repair delay before they failed. That wait is now [limited](../bounded-wait-for-space.md).
 
 ## The writer had its own rule
 

@@ -1,6 +1,6 @@
 # Large writes of 32-bit programs applied in part
 
-**Found by** a model's audit of the documents, and left open by [split-writes.md](split-writes.md). A write of 12 MiB under a quota of 8 MiB returned a short count.
+**Found by** a model's audit of the documents, and left open by [split-writes.md](../split-writes.md). A write of 12 MiB under a quota of 8 MiB returned a short count.
 
 **Cause.** The mount knew only the 64-bit call numbers, so it treated every call of a 32-bit thread as unreadable.
 

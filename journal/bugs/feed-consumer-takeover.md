@@ -44,7 +44,7 @@ Changing a consumer's key needs `feed register NAME --key KEY`.
 
 An independent test of this fix, by a model, found that workers with a key per host could no longer share a consumer. `--key` now
 takes a list (`test_workers_with_different_keys_share_a_consumer`). It also found that a connected process does not hold a shard on
-which it has not yet acknowledged, such as a new one. That was [fixed later](feed-reader-leases.md).
+which it has not yet acknowledged, such as a new one. That was [fixed later](../feed-reader-leases.md).
 
 ## A false takeover after a rollback
 

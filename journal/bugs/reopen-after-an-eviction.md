@@ -4,7 +4,7 @@
 says that the file is deleted. It existed.
 
 **Cause.** Such a path names the node of the old descriptor. While that node cannot be opened
-([why](evicted-descriptors.md)), the mount answered `ESTALE` to make the kernel look the file up again. This path has no lookup, so
+([why](../evicted-descriptors.md)), the mount answered `ESTALE` to make the kernel look the file up again. This path has no lookup, so
 the second attempt had the same node and the caller got the error.
 
 **Fix.** A restarted open that no lookup preceded gives `EIO`, like every other refused use of an evicted descriptor.

@@ -1,6 +1,6 @@
 # A disk fault stops a whole server
 
-**Found by** a model's review ([protocol-review.md](protocol-review.md)): a disk that hangs in `io_submit` blocks a storage node's event
+**Found by** a model's review ([protocol-review.md](../protocol-review.md)): a disk that hangs in `io_submit` blocks a storage node's event
 loop, and a metadata server exits on a local `EIO` or `ENOSPC`. Neither had a test that showed the fault to occur.
 
 **Result.** No promise is broken. `test_promises_under_partial_failures.py` now injects each fault under the checked workload

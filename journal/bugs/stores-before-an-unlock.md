@@ -12,7 +12,7 @@ in the mount's kernel, so the other client saw an old index with a valid checksu
 read marks, checkpoints and the restart of the WAL, whose stores precede the unlock of other bytes of that file. For `close`, the kernel already did it.
 
 **What remained in 0.2.0:** a fault between the store and the end of the unlock, and an unlock on a full pool, which wrote nothing back.
-Failing the other clients' mappings was rejected then, because it kills healthy processes. [Lost locks](lost-locks.md) ends both.
+Failing the other clients' mappings was rejected then, because it kills healthy processes. [Lost locks](../lost-locks.md) ends both.
 
 **Test.** Five cases of `test_mount_stores_under_locks.py` failed before. The other three guard `close`, a full pool and a quota.
 

@@ -1,6 +1,6 @@
 # Open bugs of names and hard links
 
-No fix was built for any of them here. [A later review](accounted-mount-calls.md) fixed or confirmed those of the mount.
+No fix was built for any of them here. [A later review](../accounted-mount-calls.md) fixed or confirmed those of the mount.
 
 **`F_GETLK` gives a process id for an OFD lock.** `convert_fuse_file_lock` passes the id in a reply through `find_pid_ns`
 and `pid_nr_ns`, which gives 0 for an unknown one. So no reply yields -1.

@@ -5,7 +5,7 @@ that audit or by an independent test of storage, by a model.
 
 ## A large write on a mount applies in part
 
-See [split-writes.md](split-writes.md).
+See [split-writes.md](../split-writes.md).
 
 ## Recovery of a dead writer needs space
 
@@ -24,7 +24,7 @@ space class would take the reserve of checkpoints.
 ## Garbage takes space until it is compacted
 
 Segments are immutable, so overwritten, hedged and resent bytes count until their file is compacted ([open files](garbage-of-open-files.md)). See
-[compaction-and-full-pools.md](compaction-and-full-pools.md).
+[compaction-and-full-pools.md](../compaction-and-full-pools.md).
 
 ## A long map outage stops changes
 

@@ -17,7 +17,7 @@ of them runs, for about 2 ms of that thread's CPU time. Path walks through the d
 **Limits.** The order is not certain if replies are threaded or requests are queued, as on an overloaded mount, or
 for callers outside the mount's PID namespace.
 
-**A directory's barrier now starts before its rename is sent,** as that of an [exchange](unnamed-files-and-exchanges.md) does. An `ENOENT` between the
+**A directory's barrier now starts before its rename is sent,** as that of an [exchange](../unnamed-files-and-exchanges.md) does. An `ENOENT` between the
 commit and the reply detached the entry until the move. With two pollers and a load of 50 to 110 on 32 cores, `getcwd` failed during 1,646 of 35,491
 renames before, and 0 of 22,052 after. Beside those pollers, the rate within one directory fell by about a third. Submounts were not measured again.
 

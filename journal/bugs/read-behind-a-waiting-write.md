@@ -17,4 +17,4 @@ Reads then worked, but an independent test of it, by a model, found two faults t
 A fix must keep the open file, and queue the file's later changes behind its cancelled writes, in order. It must not repeat the write of a killed
 caller, which would follow the changes of the restarted job.
 
-The write's wait is now [limited](bounded-wait-for-space.md), which also limits the read's.
+The write's wait is now [limited](../bounded-wait-for-space.md), which also limits the read's.
