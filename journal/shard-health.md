@@ -84,6 +84,30 @@ A client compares the suspect link with its link to another server. **The first 
 lost, few calls take that long, and the scenario on real processes took 302 s instead of 54 s. With three calls of 190 ms as the trigger, the shard moved after 9.2 s. The calls must not overlap,
 or every failover would make each client measure the successor.
 
+## Probes that overloaded a slow server
+
+With 4,000 mounts, the shard of the main job's top directory got 5,500 to 6,300 `ProbeLink` requests a second. With 1,500 to 2,400 `ConfirmWriter`
+requests, they were 60% of its requests for 40 s, and its journal batches took 200 to 600 ms. Each client limited its own probes, but a slow server is slow for all clients at once.
+
+**The silence checks were the suspect, but sent only a sixth of the probes** in the simulation, and nearly all of the bytes. The rest were measurements of packet loss: 16 probes on a new connection.
+
+| Change | Probes of one client in 40 s | Bytes |
+| --- | --- | --- |
+| Before | 96 | 151,000 |
+| The server admits 8 loss measurements a second | Loss probes: 80 to 2.1, and fewer with more clients | |
+| The first silence probe is small, and repeated checks are 3 to 4 s apart | Silence probes: 16 to 11.2 | |
+| Both | 13.3 | 1,300 |
+| Each wake-up of the server delayed by 0.3 s: before; after | 94; 15.5 | 151,000; 1,500 |
+| By 1.2 s, where the timeout follows the last round trip: before; after | 47; 13.3 | 159,000; 10,300 |
+
+These are from `SlowServerTest`, with 300 clients. A small probe still finds a wrong MTU, because TCP queues it behind the late call's dropped packet, and the retries are large.
+
+The total does not fall as the server gets slower, and the silence probes barely do (11.2 to 10.7). A longer pause or timeout would delay the detection of a server
+that is first slow and then unreachable: they already add up to 4 s to it, and a lease has 12 s. So 4,000 clients can still send about 1,100 small probes a second.
+Skipping the probe after any answer to a later call would remove most of those, and is not built.
+
+`ConfirmWriter` is unchanged. A session has at most two in flight, on its shared connection, and needs them to use its cache.
+
 ## A successor that cannot read its journal
 
 The 20 s that a recovery gets keep a shard with an unavailable group from going from server to server. They now apply only if the successor reaches every group that the map shows as

@@ -3,6 +3,7 @@
 
 #include "map/health_problem.h"
 #include "map/reachability/complaint_collector.h"
+#include "map/reachability/loss_reporter.h"
 #include "support/client_files.h"
 #include "support/namespace_fixture.h"
 
@@ -435,6 +436,70 @@ TEST(NewMapLeaderTest, ReturnsNoRoleToAServerThatClientsCannotReach) {
     }
     EXPECT_EQ(cluster.CountTakeovers(), takeover_count);
   }
+}
+
+struct ProbeTraffic {
+  double probe_count = 0;
+  double byte_count = 0;
+};
+
+// Returns what each of 300 clients sends in 40 s, while all their calls to one server are late.
+ProbeTraffic MeasureProbeTraffic(Duration scheduling_delay, bool should_measure_loss) {
+  constexpr size_t kClientCount = 300;
+  NamespaceFixture fixture({.shard_count = 1}, {}, /*seed=*/1, /*client_count=*/1);
+  Simulator& simulator = fixture.simulator();
+  // The map does not change, so the server stays active at any delay.
+  MapFollower& follower = fixture.clients()[0]->map_follower();
+  follower.SetSuspended(true);
+  const auto run_client = [&](SimulatedProcess& process, InstanceId instance_id) -> Task<> {
+    ConnectionPool pool(process, MapServiceFixture::GetKeyring(Role::kClient));
+    const RpcClient rpc(pool,
+                        MapServiceFixture::GetKeyring().IssueIdentity(Role::kClient, instance_id));
+    SilenceReporter silence_reporter(rpc, follower);
+    LossReporter loss_reporter(rpc, follower.map(), silence_reporter);
+    for (int count = 0; count < 80; ++count) {
+      const TimePoint start_time = process.GetTime();
+      co_await process.Sleep(500ms);
+      silence_reporter.CheckShard(ShardId{0});
+      if (should_measure_loss) loss_reporter.RecordCall(ShardId{0}, start_time);
+    }
+  };
+  fixture.cluster().GetActiveServer(ShardId{0}).SetSchedulingDelay(scheduling_delay);
+  std::vector<SimulatedProcess*> processes;
+  TaskScope clients;
+  for (size_t index = 0; index < kClientCount; ++index) {
+    processes.push_back(&simulator.AddProcess(fmt::format("host-{}", index)));
+    clients.Spawn(run_client(*processes.back(), InstanceId{100'000 + index}));
+  }
+  simulator.Run(clients.Join());
+  EXPECT_EQ(simulator.GetTracePointCount("client.calls_relayed"), 0);
+  double byte_count = 0;
+  for (const SimulatedProcess* process : processes)
+    byte_count += static_cast<double>(simulator.network().GetSentByteCount(*process));
+  return {.probe_count =
+              static_cast<double>(simulator.GetTracePointCount("map.client_probe_received")) /
+              kClientCount,
+          .byte_count = byte_count / kClientCount};
+}
+
+TEST(SlowServerTest, ProbeTrafficIsBounded) {
+  for (const Duration scheduling_delay : {0ms, 300ms, 1200ms}) {
+    const ProbeTraffic traffic =
+        MeasureProbeTraffic(scheduling_delay, /*should_measure_loss=*/true);
+    RecordProperty(
+        fmt::format("delay_{}_ms", scheduling_delay / 1ms),
+        fmt::format("probes={:.1f} bytes={:.0f}", traffic.probe_count, traffic.byte_count));
+    EXPECT_GT(traffic.probe_count, 1);
+    EXPECT_LT(traffic.probe_count, 20);
+    EXPECT_LT(traffic.byte_count, 30'000);
+  }
+}
+
+TEST(SlowServerTest, SlowerServerGetsFewerSilenceProbes) {
+  const double fast_count = MeasureProbeTraffic(0ms, /*should_measure_loss=*/false).probe_count;
+  const double slow_count = MeasureProbeTraffic(1200ms, /*should_measure_loss=*/false).probe_count;
+  RecordProperty("probe_counts", fmt::format("fast={:.1f} slow={:.1f}", fast_count, slow_count));
+  EXPECT_LT(slow_count, fast_count);
 }
 
 // Returns what the complaints of `client_count` clients add to a heartbeat.

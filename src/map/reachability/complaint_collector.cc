@@ -8,6 +8,8 @@ namespace {
 
 // The leader needs to know only whether there are several.
 constexpr size_t kMaxClientHostCount = 2;
+// A slow server looks lossy to all its clients at once, and a measurement has 16 to 61 probes.
+constexpr int kMaxLossMeasurementCountPerSecond = 8;
 
 Duration GetComplaintLifetime(bool is_packet_loss) {
   return (is_packet_loss ? kLossReportInterval : kProbeRetryInterval) * 5 / 2;
@@ -23,6 +25,26 @@ ComplaintCollector::ComplaintCollector(Runtime& runtime, const ClusterMap& map, 
                     CO_RETURN_IF_ERROR(RecordReport(context, request));
                     co_return pb::ReportSilentServerResponse();
                   });
+  server.Register(
+      kAdmitLossMeasurement,
+      [this](CallContext&, google::protobuf::Empty&) -> Task<Result<google::protobuf::Empty>> {
+        CO_RETURN_IF_ERROR(AdmitLossMeasurement());
+        co_return google::protobuf::Empty();
+      });
+}
+
+Status ComplaintCollector::AdmitLossMeasurement() {
+  if (runtime_.GetTime() >= admission_window_end_time_) {
+    admission_window_end_time_ = runtime_.GetDeadline(1s);
+    admitted_measurement_count_ = 0;
+  }
+  if (admitted_measurement_count_ == kMaxLossMeasurementCountPerSecond) {
+    return MakeError(ErrorCode::kUnavailable,
+                     "the limit of {} loss measurements per second is reached",
+                     kMaxLossMeasurementCountPerSecond);
+  }
+  ++admitted_measurement_count_;
+  return {};
 }
 
 Status ComplaintCollector::RecordReport(const CallContext& context,

@@ -29,9 +29,12 @@ class ComplaintCollector {
   };
   using Complaints = absl::btree_map<InstanceId, Complaint>;
 
+  Status AdmitLossMeasurement();
   Status RecordReport(const CallContext& context, const pb::ReportSilentServerRequest& request);
 
   Runtime& runtime_;
+  TimePoint admission_window_end_time_ = TimePoint::min();
+  int admitted_measurement_count_ = 0;
   const ClusterMap& map_;
   const RpcServer& server_;
   // By the server's name, and whether they are about packet loss.

@@ -16,6 +16,7 @@ void EventLoopMonitor::RegisterProbeMethod(RpcServer& server) {
   server.Register(
       kProbeLink,
       [this](CallContext& context, pb::ProbeLinkRequest&) -> Task<Result<pb::ProbeLinkResponse>> {
+        if (context.role == Role::kClient) runtime_.ReachTracePoint("map.client_probe_received");
         if (!context.payload.empty()) context.response_payload = {std::move(context.payload)};
         pb::ProbeLinkResponse response;
         response.set_uninterrupted_ms(std::min<Duration>(GetUninterruptedDuration(), 1h) / 1ms);

@@ -18,9 +18,10 @@ CallOptions MakeProbeOptions() {
           .payload = {Bytes::FromString(std::string(kPaddingBytes, 0))}};
 }
 
-Task<std::optional<ProbeAnswer>> SendLinkProbe(ConnectionPool& pool, Address address) {
+Task<std::optional<ProbeAnswer>> SendLinkProbe(ConnectionPool& pool, Address address,
+                                               CallOptions options) {
   const RpcClient rpc(pool);
-  const auto response = co_await rpc.Call(kProbeLink, address, {}, MakeProbeOptions());
+  const auto response = co_await rpc.Call(kProbeLink, address, {}, std::move(options));
   if (response) co_return ProbeAnswer{.uninterrupted_duration = response->uninterrupted_ms() * 1ms};
   if (IsTransientError(response.error().code)) co_return std::nullopt;
   co_return ProbeAnswer{};
@@ -36,7 +37,8 @@ Task<std::optional<bool>> SendTimedProbe(ConnectionPool& pool, Address address,
                                     response->uninterrupted_ms() * 1ms);
 }
 
-Task<ProbeAnswer> ProbeUntilAnswered(ConnectionPool& pool, ProbeSender send_probe) {
+Task<ProbeAnswer> ProbeUntilAnswered(ConnectionPool& pool, ProbeSender send_probe,
+                                     std::function<Duration()> take_retry_delay) {
   Runtime& runtime = pool.runtime();
   std::optional<ProbeAnswer> answer;
   Condition answered;
@@ -52,7 +54,7 @@ Task<ProbeAnswer> ProbeUntilAnswered(ConnectionPool& pool, ProbeSender send_prob
   TaskScope attempts;
   for (bool is_retry = false; !answer; is_retry = true) {
     attempts.Spawn(make_attempt(is_retry));
-    if (!answer) co_await runtime.WaitUntil(answered, runtime.GetDeadline(kProbeRetryInterval));
+    if (!answer) co_await runtime.WaitUntil(answered, runtime.GetDeadline(take_retry_delay()));
   }
   co_return *answer;
 }

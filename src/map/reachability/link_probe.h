@@ -2,6 +2,8 @@
 // connection can fail.
 #pragma once
 
+#include <google/protobuf/empty.pb.h>
+
 #include <deque>
 #include <functional>
 #include <optional>
@@ -18,6 +20,11 @@ inline constexpr Duration kLossReportInterval = 10s;  // Of a client.
 inline constexpr Duration kMinLateRoundTrip = 190ms;
 // A link loses packets if this many of its recent probes are late, and a tenth of all.
 inline constexpr uint32_t kLateProbeCountLimit = 6;
+
+// A client calls it on its shared connection before it measures packet loss. Fails with
+// kUnavailable if the metadata server has recently admitted enough measurements.
+inline constexpr Method<google::protobuf::Empty, google::protobuf::Empty> kAdmitLossMeasurement{
+    {159, "AdmitLossMeasurement", Role::kClient, Priority::kUrgent}};
 
 // The answered probes of one link in the last kLifetime.
 class ProbeSamples {
@@ -52,15 +59,18 @@ using ProbeSender = std::function<Task<std::optional<ProbeAnswer>>(ConnectionPoo
 CallOptions MakeProbeOptions();
 
 // Sends kProbeLink. A refusal of the method or of the key is an answer too.
-Task<std::optional<ProbeAnswer>> SendLinkProbe(ConnectionPool& pool, Address address);
+Task<std::optional<ProbeAnswer>> SendLinkProbe(ConnectionPool& pool, Address address,
+                                               CallOptions options = MakeProbeOptions());
 
 // Sends a small kProbeLink. Returns whether its answer was late, or nullopt without one. The first
 // call for a connection includes the handshake, so its result is no sample.
 Task<std::optional<bool>> SendTimedProbe(ConnectionPool& pool, Address address,
                                          EventLoopMonitor& event_loop);
 
-// Makes an attempt on `pool`, and after each kProbeRetryInterval another one on a new connection.
+// Makes an attempt on `pool`, and after each `take_retry_delay()` another one on a new connection.
 // The attempts overlap, so that lost packets rarely fail all of them. Returns the first answer.
-Task<ProbeAnswer> ProbeUntilAnswered(ConnectionPool& pool, ProbeSender send_probe);
+Task<ProbeAnswer> ProbeUntilAnswered(
+    ConnectionPool& pool, ProbeSender send_probe,
+    std::function<Duration()> take_retry_delay = [] { return kProbeRetryInterval; });
 
 }  // namespace epochfs

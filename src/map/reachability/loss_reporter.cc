@@ -35,12 +35,13 @@ void LossReporter::RecordCall(ShardId shard_id, TimePoint start_time) {
   measurement_interval_ = has_paused ? kMinMeasurementInterval
                                      : std::min(2 * measurement_interval_, kMaxMeasurementInterval);
   link.slow_call_count = 0;
-  link.task.Spawn(ReportPacketLoss(shard->active().name()));
+  link.task.Spawn(ReportPacketLoss(shard->active().name(), shard->active().address()));
 }
 
-Task<> LossReporter::ReportPacketLoss(std::string server_name) {
+Task<> LossReporter::ReportPacketLoss(std::string server_name, Address address) {
   const Address collector_address = silence_reporter_.ChooseOtherServer(server_name);
-  if (collector_address.empty() || !co_await HasPacketLoss(server_name) ||
+  if (collector_address.empty() || !co_await rpc_.Call(kAdmitLossMeasurement, address, {}) ||
+      !co_await HasPacketLoss(server_name) ||
       co_await CountLateProbes(collector_address, kMaxProbeCount) != 0) {
     co_return;
   }

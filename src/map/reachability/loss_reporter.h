@@ -26,7 +26,7 @@ class LossReporter {
   };
 
   // Returns once the link has no loss.
-  Task<> ReportPacketLoss(std::string server_name);
+  Task<> ReportPacketLoss(std::string server_name, Address address);
   Task<bool> HasPacketLoss(std::string server_name);
   // Probes `address` until kLateProbeCountLimit answers are late, and returns how many were. Ends
   // early if none of the first `min_probe_count` is. Returns nullopt if one is missing.

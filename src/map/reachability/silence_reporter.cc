@@ -10,6 +10,10 @@ namespace {
 
 // Bounds the probes that an overloaded server gets from each client.
 constexpr Duration kMinCheckInterval = 2s;
+// A check within this time of the last answer continues the same period of late answers.
+constexpr Duration kSlowStateDuration = 10s;
+// A longer delay would let the silence of a link that has recovered reach the leader's limit.
+constexpr Duration kMaxRetryDelay = 3s;
 // Longer than the detection of a server that has failed for everyone.
 constexpr Duration kRelayDelay = 3s;
 constexpr Duration kRelayProbeTimeout = 2s;
@@ -17,6 +21,11 @@ constexpr Duration kRelayProbeTimeout = 2s;
 const pb::MetadataServerInfo* FindUpServer(const ClusterMap& map, const std::string& name) {
   const auto entry = map.metadata_servers().find(name);
   return entry != map.metadata_servers().end() && entry->second.is_up() ? &entry->second : nullptr;
+}
+
+// Returns 75% to 100% of `delay`.
+Duration ApplyJitter(Runtime& runtime, Duration delay) {
+  return delay - Duration(runtime.GetRandom(delay.count() / 4));
 }
 
 pb::ReportSilentServerRequest MakeReport(const std::string& server_name, bool has_answered) {
@@ -44,14 +53,37 @@ Task<> SilenceReporter::RunCheck(std::string server_name, Check& check) {
   const auto send_probe = [&](ConnectionPool& pool) -> Task<std::optional<ProbeAnswer>> {
     const pb::MetadataServerInfo* server = FindUpServer(map_, server_name);
     if (server == nullptr) co_return std::nullopt;
-    co_return co_await SendLinkProbe(pool, server->address());
+    // On the shared connection, a dropped large packet of the late call blocks a small probe too.
+    CallOptions options =
+        &pool == &rpc_.pool() ? CallOptions{.timeout = kProbeAttemptTimeout} : MakeProbeOptions();
+    co_return co_await SendLinkProbe(pool, server->address(), std::move(options));
   };
-  co_await RunUntil(ProbeUntilAnswered(rpc_.pool(), send_probe), SendReports(server_name, check));
+  Runtime& runtime = rpc_.runtime();
+  const TimePoint start_time = runtime.GetTime();
+  const bool is_slow = start_time < check.answer_time + kSlowStateDuration;
+  const Duration answer_timeout =
+      std::clamp(is_slow ? 3 * check.round_trip : 0ns, kProbeRetryInterval, kMaxRetryDelay);
+  Duration retry_delay = answer_timeout;
+  const auto take_retry_delay = [&] {
+    return std::exchange(retry_delay,
+                         ApplyJitter(runtime, std::min(2 * retry_delay, kMaxRetryDelay)));
+  };
+  const auto report_silence = [&]() -> Task<> {
+    co_await runtime.Sleep(answer_timeout - kProbeRetryInterval);
+    co_await SendReports(server_name, check);
+  };
+  const std::optional<ProbeAnswer> answer = co_await RunUntil(
+      ProbeUntilAnswered(rpc_.pool(), send_probe, take_retry_delay), report_silence());
+  const bool is_connection_working = answer && !answer->is_from_new_connection;
+  check.answer_time = is_connection_working ? runtime.GetTime() : TimePoint::min();
+  check.round_trip = runtime.GetTime() - start_time;
   check.is_silent = false;
   if (!check.collector_address.empty())
     co_await SendReport(check.collector_address, MakeReport(server_name, /*has_answered=*/true));
   check.collector_address.clear();
-  co_await rpc_.runtime().Sleep(kMinCheckInterval);
+  co_await runtime.Sleep(is_slow && is_connection_working
+                             ? ApplyJitter(runtime, 2 * kMinCheckInterval)
+                             : kMinCheckInterval);
 }
 
 Task<> SilenceReporter::SendReports(std::string server_name, Check& check) {

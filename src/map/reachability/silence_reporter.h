@@ -17,7 +17,8 @@ class SilenceReporter {
 
   // Call it when the active server of `shard_id` is late or has failed a call. Calls are coalesced.
   void CheckShard(ShardId shard_id);
-  // True while a probe of the server has been unanswered for kProbeRetryInterval.
+  // True while a probe of the server has been unanswered for kProbeRetryInterval, or for longer if
+  // the server's last answer was slow.
   bool IsSilent(const std::string& server_name) const;
   // Returns an empty address if no server but `excluded_name` may be reachable.
   Address ChooseOtherServer(const std::string& excluded_name) const;
@@ -27,6 +28,9 @@ class SilenceReporter {
   struct Check {
     bool is_silent = false;
     Address collector_address;  // Of the server that has the latest report, or empty.
+    // Of the last check, if the shared connection carried its answer.
+    TimePoint answer_time = TimePoint::min();
+    Duration round_trip{};
     TaskScope task;
   };
 
