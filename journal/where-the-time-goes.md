@@ -14,6 +14,7 @@ share what 4,000 do not. So, with 4,000 mounts, 32 metadata servers and 600 stor
 7. Does a fixed rate of 20,000 files/s hold from idle, with fewer packets per file and with more of the vCPUs in client hosts? Do storage hosts of 2 or of 3 vCPUs answer sooner?
 8. Do relays shorten the start of a burst, and what do 4,000 readers, program starts and followers of one file cost an unrelated client?
 9. With larger storage hosts and cheaper connections: what do 5 minutes at a fixed 20,000 files/s give, with a snapshot and with coding? What would the network alone allow? Are the failovers shorter?
+10. Do fewer probes of a late server shorten the start of a burst and a takeover? Only thousands of clients on this network have shown that loop.
 
 An eighth of the size has twice predicted too little (`lab-size-mounts.md`, `uneven-machines.md`).
 
@@ -303,7 +304,7 @@ and 32 metadata hosts of 3: 798 vCPUs. These machines were about a quarter slowe
 
 - **The storage hosts were too small.** In the step, an append took 6 ms inside the node instead of 1.4, and a journal batch 25 to 63 ms. Hosts of 2 and of 3 vCPUs answered a handshake equally fast: p99 24 and 26 ms in the closed loop, and 51 in the step.
 - **Smaller shares did not save the slow client hosts.** Eight hosts with over 30% steal time verified 16 to 49 files/s of their 168, and the last finished over a minute late.
-- **Overloaded mounts made it worse.** `GetInode` rose from 0.5 to 1.4 per file, mostly at the shared directory's partitions. The suspect is the fetch of a directory's times when a path takes over 200 ms to resolve. That delay is now 2 s.
+- **Overloaded mounts made it worse.** `GetInode` rose from 0.5 to 1.4 per file, mostly at the shared directory's partitions. The suspect was the fetch of a directory's times when a path takes over 200 ms to resolve. That delay is now 2 s, which did not help: see below.
 - **Fewer kernel requests did not save CPU time here.** Context switches per file fell from 341 to 229, but a mount still used 2.1 times the CPU time of its host's tunnel.
 - **Overlapped batches showed no gain:** 12.9 ms against 12.2, at 0.40 batches per file against 0.24.
 - `rmdir` and `mkdir` had a p99 of 209 and 382 ms, against 583 and 533, and two calls above 1 s in 20 s. The shared listing's p50 fell from 174 to 129 ms, at a lower rate.
@@ -315,3 +316,73 @@ Failures, with 14 tasks per host and about 14,000 files/s. No call failed, no cl
 | A storage host | 0.7, as without a fault | |
 | A metadata host | **10.3** | The successor had 50% steal time. From its assignment on, it received 15,000 to 33,000 packets a second instead of 4,000, as all clients connected. Its recovery took 4.6 s, and the whole takeover 7.5 |
 | The rest of that domain, with the map leader | **5.1** | About 2.3 s for a new leader, 0.7 s until it marked the servers down, takeovers of 0.8 to 1.8 s, and the sessions |
+
+## Five minutes at a fixed rate, 5f5b0117
+
+This build also has fewer packets per connection and per epoch, and no longer gives directories an attribute timeout. It ran on 112 client hosts of 4 vCPUs with 36 mounts each, 80 storage hosts of 3 and 32 metadata hosts of 3: 797 vCPUs.
+Each run started from idle with new mounts and directories, and the window begins at second 10. A snapshot was taken at second 110, and from second 210 on the job's files of 1 MiB or more were coded as 12+3 without a delay.
+The runs at a fixed rate had no profile, so the division of the busy time is from a saturated run of 20 s on the same machines.
+
+| | 20,000 files/s offered | 10,000 offered | 20 tasks per host |
+| --- | --- | --- | --- |
+| Verified files/s | **18,938** | 9,981 | 15,951 |
+| Time; the limit from the storage hosts' network | 300 s; 75 s | 300 s; 39 s | 20 s; 4.2 s |
+| Create to close: p50, p99 (ms) | 92, **3,523** | 26, **344** | 43, 211 |
+| The median host's p99 in 10 s (ms) | 1,400 to 6,200 until second 80; then 183 to 358 | 77 to 131 | 149 to 176 in 5 s |
+| Hosts that did not catch up; their abandoned tasks | 16; 47,087 | 1; 1,335 | |
+| Mounted: 50%, 90% and the last of the client hosts (s) | 9.7, 11.7, 17.5 | 9.9, 12.3, 21.0 | 9.9, 11.6, 15.9 |
+| Verified or abandoned, after the last arrival | 2.7, 14.7, 25.8 | 0.7, 2.2, 31.6 | 5.0, 8.7, 9.8 |
+| Client hosts: busy, idle, steal | 65%, 22%, 12% | 36%, 48%, 17% | 36% computing, 14% sending; 31%, 19% |
+| Storage hosts: busy, disk pending, idle, steal | 61%, 5%, 19%, 15% | 42%, 3%, 42%, 14% | 20% computing, 24% sending, 9% disk code; 3%, 29%, 17% |
+| Metadata hosts: busy, idle, steal | 49%, 39%, 13% | 36%, 51%, 14% | 18% computing, 22% sending; 43%, 16% |
+| CPU ms per file: mount, its caller, shard, storage node | 9.0, 2.6, 1.0, 3.3 | 8.6, 2.8, 1.3, 3.9 | 7.8, 2.3, 1.0, 3.1 |
+| The tunnel and kernel threads of all hosts | 11.4 | 15.3 | 12.1 |
+| A journal batch; one replica's append: mean (ms) | 29.7; 3.9 | 9.4; 1.4 | 17.1; 2.2 |
+| `create`; `write`; `stat`: p50 (ms) | 49; 20; 1.2 | 14; 6.7; 0.5 | 23; 10; 0.5 |
+| `mkdir`; `rmdir`; the shared listing: p99 (ms) | 5,201; 1,082; 43,755 | 357; 191; 1,023 | 566; 505; 919 |
+| Tasks' time: name changes, `write`, `stat`, `read`, listings | 40%, 5%, 45%, 2%, 4% | 51%, 14%, 21%, 6%, 4% | 64%, 16%, 7%, 7%, 5% |
+| Packets; requests at shards, per file | 60; 9.4 | 60; 8.5 | 55; 7.8 |
+| Calls that the promise checker judged, without a violation | 44,459 | 76,979 | |
+
+No call failed, no client was evicted and no shard moved. The snapshots took 2.8 and 0.7 s. With coding, the storage hosts were 4 points busier, and the median host's p99 at 10,000 files/s stayed at 85 to 101 ms.
+
+### Why the target is missed
+
+**The network alone takes the latency limit.** `network-floor` makes TCP handshakes in the pattern of a small file: one with a shard, three at once for its journal, and three at once for each write. Only kernels answer them.
+On the idle cluster, two runs of 12,000 samples had a p50 of 16 ms and a p99 of **94 and 96 ms**. That is no strict bound, because EpochFS avoids slow storage nodes and hedges, and the script does neither.
+
+**The last hosts were last because of steal time.** At 10,000 files/s:
+
+| Steal of a client host | Hosts | Their p99 (ms): median, most | Longest stall (s) |
+| --- | --- | --- | --- |
+| 0 to 10% | 38 | 88, 144 | 3.6 |
+| 10 to 20% | 39 | 108, 200 | 3.3 |
+| 20 to 30% | 17 | 161, 415 | 9.7 |
+| 30 to 40% | 11 | 361, 7,013 | 161 |
+| 40 to 60% | 7 | 403, 1,359 | 33 |
+
+For each of the 16 types of call that exceeded 1 s, the longest came while its own host lost 43 to 68% of its time.
+
+**At 20,000 files/s the cluster lacks CPU time.** It needs 25.7 ms per file, or 514 of about 680 vCPUs that steal time leaves. The tunnel's one thread was at 0.65 to 0.78 cores on the median host of each role.
+
+### What the product adds
+
+| Finding | Evidence | State |
+| --- | --- | --- |
+| **An overloaded client host does not recover** | The 16 hosts had 10 to 49% steal time, and nine of them verified only 30 to 96 files/s with thousands of tasks in flight. With 20 tasks, hosts with 33 to 39% verified 104 to 120. One core of one machine verified 183 files/s with 10 tasks and 137 with 200 | Open. `GetInode` stayed at 1.35 per file against 0.55, so the longer delay before fetching times was a wrong or insufficient guess: `stat` took 2.2 s at p99 there |
+| **Probes feed an overload** | One shard had both the job's directory and the shared one. For the first 40 s it got 3,800 to 6,300 `ProbeLink` and up to 2,400 `ConfirmWriter` requests a second, half of its load, and its batches took 200 to 600 ms. Each probe has 9,000 bytes each way, and each retry opens a connection | See below |
+| The shared directory split late | It had 7 partitions after 10 s and until second 38, and 39 in the end. Meanwhile the same shard split the job's directory, which is only read, and that got 11 partitions | Open. A shard makes one split at a time, and partitions never merge |
+| A backlog enlarges the shared directory | `ReadDirectory` rose from 0.33 to 1.46 per file, and a listing's p50 from 0.13 to 1.1 s | Follows from the others |
+
+### Failures at 90% of the saturated rate, 63c7c4d5
+
+14,400 files/s were offered on the same machines, with five failure domains. No call failed, no client was evicted, and the promise checker found no violation in 36,636 calls. Four client hosts did not catch up, so the merged p99 was 0.5 to 1.2 s throughout.
+
+| Lost | A host's longest call on a file: median, 90% of hosts (s) | The median host's p99 in 2 s | Takeovers (s) |
+| --- | --- | --- | --- |
+| A storage host | None among its 100 slowest calls | 96 to 116 ms, against 112 before | |
+| A metadata host | **2.0,** 2.5 | Up to 130 ms, and below 100 after 8 s | 0.44 |
+| The rest of that domain, without the map leader | **5.8,** 9.9 | Up to 713 ms, and about 120 after 18 s | Five of 0.8 to 1.3. One server got two shards, and the second took 3.1 |
+
+The rate was back 6 s after the domain's loss. Four shards also moved without a fault: one because its server lost packets, one because it was slow, and two back to those servers.
+The successor in the previous run's takeover of 7.5 s had 50% steal time, and that of the 0.44 s had 1%, so the two do not show a gain.
