@@ -28,6 +28,7 @@ DirectoryPlacement::DirectoryPlacement(const ShardContext& context)
     : context_(context), spread_count_(ToInteger(context.shard_id)) {}
 
 void DirectoryPlacement::CountRequest() {
+  ++request_count_;
   DecayLoad();
   requests_per_second_ += 1 / ToSeconds(kLoadTimeConstant);
 }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <utility>
 #include <vector>
 
 #include "proto/cross_shard.pb.h"
@@ -19,6 +20,8 @@ class DirectoryPlacement {
 
   // Counts a namespace request toward this shard's load.
   void CountRequest();
+  // Returns the number of requests since the previous call.
+  uint64_t TakeRequestCount() { return std::exchange(request_count_, 0); }
   ShardId ChooseShard(uint32_t depth);
   // Returns another shard, for half of a partition that results from `split_depth` splits.
   ShardId ChoosePartitionShard(int split_depth);
@@ -54,6 +57,7 @@ class DirectoryPlacement {
   uint64_t spread_count_;
   double requests_per_second_ = 0;  // An exponential moving average as of load_time_.
   TimePoint load_time_;
+  uint64_t request_count_ = 0;
   std::vector<PeerLoad> peer_loads_;
   TimePoint sample_expiry_time_;
   bool has_many_clients_ = false;

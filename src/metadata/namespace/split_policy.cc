@@ -60,12 +60,15 @@ void SplitPolicy::CountRequest(InstanceId client_id, uint64_t partition, std::st
 
 Task<> SplitPolicy::EvaluateWindows() {
   std::map<InodeId, Overload> overloads;
+  placement_.TakeRequestCount();  // Starts the first window.
   for (TimePoint start_time = context_.runtime.GetTime();
        !samples_.empty() || !overloads.empty();) {
     co_await context_.runtime.Sleep(context_.split_options.window);
     const TimePoint now = context_.runtime.GetTime();
-    const double rate_per_sample = static_cast<double>(std::exchange(sample_stride_, 1)) /
-                                   ToSeconds(now - std::exchange(start_time, now));
+    const double window_seconds = ToSeconds(now - std::exchange(start_time, now));
+    const double rate_per_sample =
+        static_cast<double>(std::exchange(sample_stride_, 1)) / window_seconds;
+    const double shard_rate = static_cast<double>(placement_.TakeRequestCount()) / window_seconds;
     request_count_ = 0;
     placement_.set_has_many_clients(HasClients(samples_, kMinClientCountForEarlyBalance));
     std::map<InodeId, std::vector<Sample>> groups;
@@ -79,7 +82,7 @@ Task<> SplitPolicy::EvaluateWindows() {
       const std::span samples(groups[partition]);
       const double rate = rate_per_sample * static_cast<double>(sample_count);
       bool is_busy = false;
-      if (co_await IsOverloading(samples, rate)) {
+      if (co_await IsOverloading(samples, rate, shard_rate)) {
         Overload& overload = overloads[partition] = std::move(previous_overloads[partition]);
         is_busy = ExtendOverload(overload, samples, rate);
       }
@@ -99,7 +102,8 @@ bool SplitPolicy::HasClients(std::span<const Sample> samples, size_t min_client_
   });
 }
 
-Task<bool> SplitPolicy::IsOverloading(std::span<const Sample> samples, double requests_per_second) {
+Task<bool> SplitPolicy::IsOverloading(std::span<const Sample> samples, double requests_per_second,
+                                      double shard_requests_per_second) {
   const DirectorySplitOptions& options = context_.split_options;
   const bool has_changes = std::ranges::any_of(samples, &Sample::is_file_change);
   if (requests_per_second < options.min_requests_per_second &&
@@ -110,8 +114,10 @@ Task<bool> SplitPolicy::IsOverloading(std::span<const Sample> samples, double re
   if (requests_per_second >= options.min_requests_per_second || !placement_.HasRecentSample())
     co_await placement_.SamplePeerLoads();
   const double mean_load = placement_.GetMeanLoad();
+  // For about a second after a split, the moving average includes the load that has moved away.
+  const double shard_load = std::min(placement_.requests_per_second(), shard_requests_per_second);
   co_return (requests_per_second > (kMinPartitionLoadRatio * mean_load)) &&
-      (placement_.requests_per_second() > (kMinShardLoadRatio * mean_load));
+      (shard_load > (kMinShardLoadRatio * mean_load));
 }
 
 bool SplitPolicy::ExtendOverload(Overload& overload, std::span<const Sample> samples,

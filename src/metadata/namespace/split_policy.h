@@ -46,7 +46,9 @@ class SplitPolicy {
   // `is_busy` is the result of ExtendOverload.
   Task<Status> SplitIfNeeded(InodeId partition_id, std::span<const Sample> samples, bool is_busy);
   static bool HasClients(std::span<const Sample> samples, size_t min_client_count);
-  Task<bool> IsOverloading(std::span<const Sample> samples, double requests_per_second);
+  // The rates are those of the partition and of the whole shard in the last window.
+  Task<bool> IsOverloading(std::span<const Sample> samples, double requests_per_second,
+                           double shard_requests_per_second);
 
   const ShardContext& context_;
   InodeTable& inodes_;

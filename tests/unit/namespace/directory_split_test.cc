@@ -333,7 +333,7 @@ uint64_t CountSplitsUnderLoad(size_t client_count, uint64_t name_count) {
   NamespaceFixture fixture({.shard_count = 4,
                             .metadata_server_count = 4,
                             .metadata = {.split = {.min_requests_per_second = 200}}},
-                           {.max_grant_count = 0}, /*seed=*/1, client_count);
+                           {.max_grant_count = 0}, GetTestSeeds(1).front(), client_count);
   Simulator& simulator = fixture.simulator();
   const InodeId directory = fixture.GetInodeId("/a");
   const Duration end_time = simulator.elapsed() + 8s;
