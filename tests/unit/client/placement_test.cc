@@ -1,8 +1,11 @@
 // Where the data of new files goes, and how often it is sent.
 #include <gmock/gmock.h>
 
+#include <set>
+
 #include "support/client_files.h"
 #include "support/simulated_cluster.h"
+#include "support/test_seeds.h"
 
 namespace epochfs {
 namespace {
@@ -16,6 +19,7 @@ struct PlacementFixture {
       if (event.type == AuditEventType::kAppendApplied &&
           GetPool(event.group_id) == PoolId::kData) {
         ++append_counts[node.name()];
+        shard_ids[node.name()].insert(GetAuthority(SegmentId{event.object_id}));
       }
     });
   }
@@ -36,30 +40,39 @@ struct PlacementFixture {
     }
   }
 
-  std::map<std::string, int> append_counts;  // Of file data, by node name.
+  std::map<std::string, int> append_counts;            // Of file data, by node name.
+  std::map<std::string, std::set<ShardId>> shard_ids;  // Of all file data so far, by node name.
   int file_count = 0;
   Simulator simulator;
   SimulatedCluster cluster;
 };
 
 TEST(PlacementTest, ClientAvoidsANodeThatAnotherClientFoundSlowUntilItRecovers) {
-  PlacementFixture fixture(/*node_count=*/12);
+  PlacementFixture fixture(/*node_count=*/12, /*node_options=*/{}, GetTestSeeds(1).front());
   SimulatedProcess& node = *fixture.cluster.nodes()[0];
-  // No client has a measurement of its own.
-  const auto count_appends_of_new_clients = [&] {
+  // No client has a measurement of its own when it starts.
+  const auto count_appends_of_new_clients = [&](int client_count, int files_per_client,
+                                                Duration interval) {
     int append_count = 0;
-    for (int index = 0; index < 40; ++index) {
-      fixture.WriteFiles(fixture.cluster.AddClient(), 1, kKiB, 50ms);
+    for (int index = 0; index < client_count; ++index) {
+      fixture.WriteFiles(fixture.cluster.AddClient(), files_per_client, kKiB, interval);
       append_count += fixture.append_counts[node.name()];
     }
     return append_count;
   };
   node.disk().SetLatency({12ms, 14ms});
-  EXPECT_GT(count_appends_of_new_clients(), 0);
-  EXPECT_EQ(count_appends_of_new_clients(), 0);
+  // A shard learns only from its own files, so each needs one file on the node.
+  const std::set<ShardId>& shard_ids = fixture.shard_ids[node.name()];
+  while (fixture.file_count < 40 || shard_ids.size() < fixture.cluster.map().shard_count()) {
+    ASSERT_LT(fixture.file_count, 120);
+    fixture.WriteFiles(fixture.cluster.AddClient(), 1, kKiB, 50ms);
+  }
+  fixture.simulator.RunFor(200ms);  // The node applies the appends that a hedge has overtaken.
+  EXPECT_EQ(count_appends_of_new_clients(/*client_count=*/40, /*files_per_client=*/1, 50ms), 0);
   node.disk().SetLatency({0s, 100us});
   fixture.simulator.RunFor(30s);
-  EXPECT_GT(count_appends_of_new_clients() + count_appends_of_new_clients(), 8);
+  // The node's share is a quarter of the 320 files. A tenth is six standard deviations below that.
+  EXPECT_GT(count_appends_of_new_clients(/*client_count=*/80, /*files_per_client=*/4, 0s), 32);
 }
 
 TEST(PlacementTest, RebalancingBoundsTheImbalanceThatASlowNodeCauses) {
