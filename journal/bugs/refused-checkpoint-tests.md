@@ -14,3 +14,19 @@ Then the crashes of two rounds stopped both servers, so a task restarts them in 
 
 The checksums in etcd changed the schedule again, and no standby then missed a compaction, which that test requires. Its rounds now
 continue until one has, for up to four times as long. Its assertions are unchanged.
+
+## The premise now holds by construction
+
+Of seeds 1 to 20, `ReadsAndRetriesDoNotGrowTheJournal` still failed on 4, and on 3 before overlapping journal batches and the compaction of idle shards,
+the first suspects. None of the failures was an error of the product:
+
+| Failures of 40 | Cause | Change |
+| --- | --- | --- |
+| 4 | Fewer than 1,400 links fitted. The fixture required them so that a checkpoint would be too large | The simulated disk pads each checkpoint beyond the capacity of the remaining nodes |
+| 2 | A checkpoint fitted nevertheless | The same. It replaces the third crash and the repeated takeovers |
+| 1 | Groups were retired during the measurement, so the feed archiver made one more attempt, of 42 bytes | The measurement restarts after a change of a group, at most four times |
+
+The test also removes one name first, so that the archiver has a record to retry. All four tests of the fixture pass on seeds 1 to 20.
+
+**Sensitivity.** With lease renewals by journal batches, or with a seal at each retry of the checkpoint, the test fails on 6 of 6 seeds. With unlimited retries of the
+archive it fails on 6 of 10: on the others, the nodes have space for the archive.

@@ -18,6 +18,8 @@ struct DiskFaults {
   double write_error_probability = 0;  // kIo from writes and syncs.
   bool is_full = false;                // kNoSpace when a file is created or extended.
   uint64_t free_bytes = UINT64_MAX;    // Only reported, by GetFreeBytes.
+  // If not 0, each checkpoint of a key-value store has an additional file of this size.
+  uint64_t checkpoint_padding_bytes = 0;
 };
 
 // An in-memory disk, initially empty. As on a real one, a file's parent directory must exist.
@@ -32,6 +34,7 @@ class SimulatedDisk final : public Disk {
 
   void SetLatency(DurationRange latency) { latency_ = latency; }
   void SetFaults(DiskFaults faults) { faults_ = faults; }
+  const DiskFaults& faults() const { return faults_; }
   // No operation ends while the disk is hung.
   void SetHung(bool is_hung) { is_hung_ = is_hung; }
   Snapshot TakeSnapshot() const;

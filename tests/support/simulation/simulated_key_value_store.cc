@@ -126,6 +126,12 @@ class SimulatedKeyValueStore final : public KeyValueStore {
       CO_RETURN_IF_ERROR(
           co_await disk_.ReplaceFile(fmt::format("{}/{}", directory, name), std::move(content)));
     }
+    if (const uint64_t size = disk_.faults().checkpoint_padding_bytes; size > 0) {
+      const std::string path = directory + "/PADDING";
+      CO_RETURN_IF_ERROR(co_await disk_.ReplaceFile(path, ""));
+      disk_.FindFile(path)->Write(size - 1, "x");
+      files.push_back({.name = "PADDING", .size = size});
+    }
     co_return files;
   }
 

@@ -1,5 +1,6 @@
 #include <fcntl.h>
 
+#include <map>
 #include <set>
 
 #include "feed/feed_consumer.h"
@@ -401,21 +402,20 @@ TEST_F(StoppedConsumerTest, MapOutageOnNearlyFullNodesDoesNotExhaustTheReserve) 
   for (const std::string& path : data_paths) ASSERT_OK(simulator.Run(UnlinkPath(client, path)));
 }
 
-// Two of the six full nodes fail before a takeover, so a checkpoint of the root's shard fits only
-// with a rare placement of its segments.
+// Two of the six full nodes fail before a takeover, and no later checkpoint fits.
 class RefusedCheckpointTest : public StoppedConsumerTest {
  protected:
   void SetUp() override {
-    ASSERT_GE(CreateLargeSymlinks(), 1400);
+    CreateLargeSymlinks();
     FillDataPool();
     RenameUntilRefused();
     simulator.RunFor(1min);
     cluster.nodes()[0]->Crash();
     cluster.nodes()[1]->Crash();
-    RestartAndWaitForRefusal();
-  }
-
-  void RestartAndWaitForRefusal() {
+    // Three replicas of the padding exceed the four remaining nodes. Without it, a checkpoint fits
+    // with some placements of its segments.
+    for (SimulatedProcess* server : cluster.metadata_servers())
+      server->disk().SetFaults({.checkpoint_padding_bytes = 22 * kMiB});
     RestartMetadataServers();
     for (int round_count = 0; !IsCheckpointFailing(); ++round_count) {
       ASSERT_LT(round_count, 90);
@@ -424,8 +424,18 @@ class RefusedCheckpointTest : public StoppedConsumerTest {
   }
 
   bool IsCheckpointFailing() {
-    return std::ranges::count(GetStatus().problems(), pb::HealthProblem::CHECKPOINT_FAILED,
-                              &pb::HealthProblem::code) > 0;
+    const std::string shard_name = fmt::format("shard {} ", GetShard(kRootInodeId));
+    return std::ranges::any_of(GetStatus().problems(), [&](const pb::HealthProblem& problem) {
+      return problem.code() == pb::HealthProblem::CHECKPOINT_FAILED &&
+             problem.message().contains(shard_name);
+    });
+  }
+
+  std::map<GroupId, uint64_t> GetGroupVersions() {
+    std::map<GroupId, uint64_t> versions;
+    cluster.map().ForEachGroup(
+        [&](const ReplicaGroup& group) { versions[group.group_id] = group.version; });
+    return versions;
   }
 
   void ReadFor(Duration duration) {
@@ -474,21 +484,6 @@ class RefusedCheckpointTest : public StoppedConsumerTest {
     }
   }
 
-  // Leaves less space for a checkpoint, if a third node can fail without any group's last replica.
-  void CrashThirdNode() {
-    if (std::ranges::count_if(cluster.nodes(), &SimulatedProcess::is_running) < 4) return;
-    std::vector<SimulatedProcess*> candidates(cluster.nodes().begin() + 2, cluster.nodes().end());
-    cluster.map().ForEachGroup([&](const ReplicaGroup& group) {
-      std::vector<SimulatedProcess*> holders;
-      for (const NodeId node_id : group.node_ids) {
-        SimulatedProcess& node = cluster.GetProcess(node_id);
-        if (node.is_running() && group.HasTrustedMember(node_id)) holders.push_back(&node);
-      }
-      if (holders.size() == 1) std::erase(candidates, holders.front());
-    });
-    if (!candidates.empty()) candidates.front()->Crash();
-  }
-
   // A standby misses several compactions and then takes over. Later, every server loses its disk.
   void InjectFault(uint64_t step) {
     const ShardId shard_id = GetShard(kRootInodeId);
@@ -513,24 +508,24 @@ class RefusedCheckpointTest : public StoppedConsumerTest {
 };
 
 TEST_F(RefusedCheckpointTest, ReadsAndRetriesDoNotGrowTheJournal) {
-  for (int takeover_count = 1;; ++takeover_count) {
-    const uint64_t checkpoint_offset = GetImage().checkpoint_offset();
-    ReadFor(30s);
+  // Leaves a feed record that each checkpoint asks the archiver to release.
+  ASSERT_OK(simulator.Run(UnlinkPath(client, "/link-0")));
+  // A changed group may have space, so the feed archiver then journals one more attempt.
+  for (int measurement_count = 1;; ++measurement_count) {
+    ASSERT_LE(measurement_count, 5) << "the replica groups keep changing";
+    const auto versions = GetGroupVersions();
+    ASSERT_NO_FATAL_FAILURE(ReadFor(30s));
     const uint64_t journal_end = GetImage().end_offset();
-    pb::ShardImage image = GetImage();
-    for (const Duration end = simulator.elapsed() + 2min;
-         image.checkpoint_offset() == checkpoint_offset; image = GetImage()) {
-      ASSERT_EQ(image.end_offset(), journal_end);
-      if (simulator.elapsed() >= end) break;
+    const Duration end_time = simulator.elapsed() + 2min;
+    while (simulator.elapsed() < end_time) {
+      const uint64_t end_offset = GetImage().end_offset();
       ASSERT_NO_FATAL_FAILURE(ReadFor(1s));
+      if (GetGroupVersions() != versions) break;
+      ASSERT_EQ(end_offset, journal_end);
     }
-    if (image.checkpoint_offset() == checkpoint_offset) break;
-    // A retry of the checkpoint has succeeded, so the journal is trimmable and may grow.
-    LOG(kInfo, "a checkpoint was committed after takeover_count={}", takeover_count);
-    ASSERT_LT(takeover_count, 5);
-    CrashThirdNode();
-    ASSERT_NO_FATAL_FAILURE(RestartAndWaitForRefusal());
+    if (GetGroupVersions() == versions) break;
   }
+  ASSERT_TRUE(IsCheckpointFailing());
   ExpectReadAndDeletion();
 }
 
