@@ -77,3 +77,16 @@ Three runs of 2.5 or 3 s through 8 mounts. The host withheld CPU time in both se
 `tar`, rsync and SQLite each make one attribute change per file that sets the present value: `fchown`, `fchmod` and `fchown`. Answering it locally within one clock tick of
 the last change would save a sixth of the commits of the first two. It was not built, because the feed would lack its `setattr` record, and the ctime would not advance.
 Merging changes with the close would acknowledge them before they are durable. [commits-of-tar.md](commits-of-tar.md) has the other options.
+
+## The limits
+
+These come from the tables above, which are from other machines than [the final figures](../docs/performance.md).
+
+| Target | It needs | Measured limit |
+| --- | --- | --- |
+| 4 KiB calls at half the time; SQLite's bulk load too | 353 us per call | The disk alone takes 361 us for three commits with copies, and 254 without. With the kernel request and the round trip, a call without any second write took 508 |
+| `bwa mem` and minimap2 at half the time | 4.1 and 3.7 s, of which they compute for 2.6 and 1.1 | The same commits: 0.28 and 0.53 of their present time in calls |
+| 128 KiB calls at half the time | 760 us per call | The disk alone takes 916 us for three extensions and marks, and 707 without marks |
+| `tar x` in CephFS's time | 2.2 ms per file | Its 5.6 commits take 2.0 ms of the disk alone. CephFS acknowledges attribute changes and writes before they are durable |
+| rsync in CephFS's time | 4.4 ms per file | Its 6.3 commits take 3.7 ms at 585 us each, and it now takes 5.4. So no hardware limit prevents this one |
+| The main job at 85% of the disk with a p99 of 50 ms | | None established. The rate did not depend on the number of disk requests, 35 to 55% of the CPU time was idle or stolen, and `fio` varied by a factor of two |
