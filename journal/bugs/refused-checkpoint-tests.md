@@ -24,9 +24,9 @@ the first suspects. None of the failures was an error of the product:
 | --- | --- | --- |
 | 4 | Fewer than 1,400 links fitted. The fixture required them so that a checkpoint would be too large | The simulated disk pads each checkpoint beyond the capacity of the remaining nodes |
 | 2 | A checkpoint fitted nevertheless | The same. It replaces the third crash and the repeated takeovers |
-| 1 | Groups were retired during the measurement, so the feed archiver made one more attempt, of 42 bytes | The measurement restarts after a change of a group, at most four times |
+| 1 | Groups were retired during the measurement, so the feed archiver made one more attempt, of 42 bytes | The measurement restarts after a change of a group or of a full flag, at most four times |
 
-The test also removes one name first, so that the archiver has a record to retry. All four tests of the fixture pass on seeds 1 to 20.
+The test also removes one name first, so that the archiver has a record to retry. It passes on seeds 1 to 60, and the three other tests of the fixture on 1 to 20.
 
 **Sensitivity.** With lease renewals by journal batches, or with a seal at each retry of the checkpoint, the test fails on 6 of 6 seeds. With unlimited retries of the
-archive it fails on 6 of 10: on the others, the nodes have space for the archive.
+archive it fails on 7 of 10: on the others, the nodes have space for the archive.

@@ -431,11 +431,16 @@ class RefusedCheckpointTest : public StoppedConsumerTest {
     });
   }
 
-  std::map<GroupId, uint64_t> GetGroupVersions() {
+  // Returns the groups' versions, and the full flags of the nodes and pools.
+  std::pair<std::map<GroupId, uint64_t>, std::vector<bool>> GetSpaceState() {
+    const ClusterMap& map = cluster.map();
     std::map<GroupId, uint64_t> versions;
-    cluster.map().ForEachGroup(
-        [&](const ReplicaGroup& group) { versions[group.group_id] = group.version; });
-    return versions;
+    map.ForEachGroup([&](const ReplicaGroup& group) { versions[group.group_id] = group.version; });
+    std::vector<bool> full_flags;
+    for (const auto& [node_id, node] : map.nodes()) full_flags.push_back(node.is_full());
+    for (const PoolId pool_id : {PoolId::kData, PoolId::kMetadata, PoolId::kFeed})
+      full_flags.push_back(map.pool(pool_id).is_full());
+    return {versions, full_flags};
   }
 
   void ReadFor(Duration duration) {
@@ -510,20 +515,20 @@ class RefusedCheckpointTest : public StoppedConsumerTest {
 TEST_F(RefusedCheckpointTest, ReadsAndRetriesDoNotGrowTheJournal) {
   // Leaves a feed record that each checkpoint asks the archiver to release.
   ASSERT_OK(simulator.Run(UnlinkPath(client, "/link-0")));
-  // A changed group may have space, so the feed archiver then journals one more attempt.
+  // After a change of a group or of a full flag, the feed archiver journals one more attempt.
   for (int measurement_count = 1;; ++measurement_count) {
-    ASSERT_LE(measurement_count, 5) << "the replica groups keep changing";
-    const auto versions = GetGroupVersions();
+    ASSERT_LE(measurement_count, 5) << "the groups or full flags keep changing";
+    const auto space_state = GetSpaceState();
     ASSERT_NO_FATAL_FAILURE(ReadFor(30s));
     const uint64_t journal_end = GetImage().end_offset();
     const Duration end_time = simulator.elapsed() + 2min;
     while (simulator.elapsed() < end_time) {
       const uint64_t end_offset = GetImage().end_offset();
       ASSERT_NO_FATAL_FAILURE(ReadFor(1s));
-      if (GetGroupVersions() != versions) break;
+      if (GetSpaceState() != space_state) break;
       ASSERT_EQ(end_offset, journal_end);
     }
-    if (GetGroupVersions() == versions) break;
+    if (GetSpaceState() == space_state) break;
   }
   ASSERT_TRUE(IsCheckpointFailing());
   ExpectReadAndDeletion();
