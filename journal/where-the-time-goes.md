@@ -370,7 +370,7 @@ For each of the 16 types of call that exceeded 1 s, the longest came while its o
 | Finding | Evidence | State |
 | --- | --- | --- |
 | **An overloaded client host does not recover** | The 16 hosts had 10 to 49% steal time, and nine of them verified only 30 to 96 files/s with thousands of tasks in flight. With 20 tasks, hosts with 33 to 39% verified 104 to 120. One core of one machine verified 183 files/s with 10 tasks and 137 with 200 | Open. `GetInode` stayed at 1.35 per file against 0.55, so the longer delay before fetching times was a wrong or insufficient guess: `stat` took 2.2 s at p99 there |
-| **Probes feed an overload** | One shard had both the job's directory and the shared one. For the first 40 s it got 3,800 to 6,300 `ProbeLink` and up to 2,400 `ConfirmWriter` requests a second, half of its load, and its batches took 200 to 600 ms. Each probe has 9,000 bytes each way, and each retry opens a connection | See below |
+| **Probes feed an overload** | One shard had both the job's directory and the shared one. For the first 40 s it got 3,800 to 6,300 `ProbeLink` and up to 2,400 `ConfirmWriter` requests a second, half of its load, and its batches took 200 to 600 ms. Each probe has 9,000 bytes each way, and each retry opens a connection | Bounded by c777b99b; see the last section |
 | The shared directory split late | It had 7 partitions after 10 s and until second 38, and 39 in the end. Meanwhile the same shard split the job's directory, which is only read, and that got 11 partitions | Open. A shard makes one split at a time, and partitions never merge |
 | A backlog enlarges the shared directory | `ReadDirectory` rose from 0.33 to 1.46 per file, and a listing's p50 from 0.13 to 1.1 s | Follows from the others |
 
@@ -386,3 +386,26 @@ For each of the 16 types of call that exceeded 1 s, the longest came while its o
 
 The rate was back 6 s after the domain's loss. Four shards also moved without a fault: one because its server lost packets, one because it was slow, and two back to those servers.
 The successor in the previous run's takeover of 7.5 s had 50% steal time, and that of the 0.44 s had 1%, so the two do not show a gain.
+
+## Bounded probes, c777b99b
+
+One pair of runs used the same layout on other machines: a step from idle to 20,000 files/s for 80 s, without the promise checker, with a metadata host lost at second 69. **The older build ran first, on machines that had never been used,** which may account for part of the difference.
+Both have relays on. No call failed and no client was evicted.
+
+| | Its parent, 3606dfe6 | c777b99b |
+| --- | --- | --- |
+| Verified files/s, from second 5 on | 16,063 | **19,913** |
+| The same in seconds 10 to 15 | 5,810 | 19,522 |
+| Create to close: p50, p99 (ms) | 289, 3,842 | 85, **1,011** |
+| The median host's p99 in seconds 50 to 55 (ms) | 5,184 | 267 |
+| `ProbeLink` a second in seconds 2 to 20: all servers, the busiest one | 11,852; 7,063 | 2,737; **337** |
+| The same in seconds 20 to 40 | 18,462; 4,423 | 4,364; 369 |
+| `ConfirmWriter` a second at the busiest one, in seconds 2 to 20 | 2,120 | 299 |
+| Servers marked down without a fault; shards moved without one | 3; 4 | 0; 1, for packet loss |
+| The lost host's takeover (s) | 4.2 | 2.1 |
+| The median host's longest call on a file around that loss (s) | 18.7, with its backlog | 5.1 |
+| Tasks unfinished 3 s after the last arrival | 34,388 | 5,422 |
+| Steal of client hosts: median, most | 8%, 24% | 5%, 42% |
+
+So the probes had been half of an overloaded shard's requests, and had made healthy servers fail. The rate is now reached within 10 s. The p99 is not, because client and storage hosts are 70 to 80% busy.
+While it worked off its backlog, the older build verified 24,000 to 26,000 files/s for 15 s, so these machines have that capacity in all.
