@@ -401,7 +401,7 @@ Both have relays on. No call failed and no client was evicted.
 | `ProbeLink` a second in seconds 2 to 20: all servers, the busiest one | 11,852; 7,063 | 2,737; **337** |
 | The same in seconds 20 to 40 | 18,462; 4,423 | 4,364; 369 |
 | `ConfirmWriter` a second at the busiest one, in seconds 2 to 20 | 2,120 | 299 |
-| Servers marked down without a fault; shards moved without one | 3; 4 | 0; 1, for packet loss |
+| Times that a server was marked down without a fault; shards moved without one | 3; 4 | 0; 1, for packet loss |
 | The lost host's takeover (s) | 4.2 | 2.1 |
 | The median host's longest call on a file around that loss (s) | 18.7, with its backlog | 5.1 |
 | Tasks unfinished 3 s after the last arrival | 34,388 | 5,422 |
