@@ -38,3 +38,9 @@ On tmpfs, on a machine with twice as many runnable threads as cores, one cycle a
 
 **Not changed.** While it releases replicas, a shard writes a checkpoint every 10 s instead of 30. A rate that follows the clients' load was not built:
 the share of commits that meet a background request depends on that request's duty cycle, and not on the load.
+
+## A baseline without compaction
+
+The first comparisons with pacing showed no cost: 16.8 ms without coding and 16.5 with it at 556 files/s, and 30.7 and 26.0 at 1,000. But their periods without coding had
+the compaction that coding had postponed. With those periods separated, an idle Xeon machine gave 11.6 ms without either, 17.0 with coding at 32 MiB/s, and 19.5 with
+compaction at 63 MiB/s. So the limit of 10% is missed. The pace is twice what the job needs, and all 18 nodes share one disk; neither was varied.

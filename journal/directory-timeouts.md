@@ -144,3 +144,22 @@ its parent took 241 ms instead of 53, also after the mount's own change. A loop 
 
 `test_read_fails_after_an_eviction` had failed once. A write returns at the end of a stopped reader's lease, just before the map has the eviction. In 6 of 64 tries,
 a read in between returned the new bytes, and never the old ones. The test now accepts only those or `EIO`, and requires `EIO` once the client has rejoined.
+
+## On disk, with both kinds
+
+On tmpfs, `3bc45ca8` with the change of `8477ac18`, "Earlier" below, reached 2,870 to 3,132 files/s at 5.7 ms per file. With entries alone, `6ca88dc7` reached
+2,036 to 2,446 on another machine of the type. `tar x` of 2,000 files took 8.63; 9.58; 7.77 s, against 11.31; 14.51; 12.32 with 0.2.0.
+
+Steal time was high, and higher for 0.2.0, which inflates the ratios of the rates. Without it, 0.2.0 reaches about 1,100 files/s on disk.
+
+| On disk, 60 s | 0.2.0 | Earlier | Target |
+| --- | --- | --- | --- |
+| Files/s | 871; 911; 884 | 2,514; 2,100; 1,824 | |
+| The disk's limit, files/s | | 2,102; 4,367; 2,639 | |
+| Share of that limit, % | | 120; 48; 69 | 85, missed |
+| Create to close: p99, ms | 111; 94; 97 | 86; 99; 104 | 50, missed |
+| Worst 10 s: files/s | 753; 800; 741 | 2,189; 1,821; 1,645 | |
+| Worst 10 s: p99, ms | 128; 118; 110 | 124; 132; 130 | |
+| Longest stall, s | 4.0; 4.4; 3.3 | 1.0; 1.4; 1.1 | 0.5, missed |
+| CPU per file, ms | 14.9; 16.1; 15.4 | 5.9; 6.4; 6.7 | 0.33x, missed: 0.42x |
+| Steal time, % | 15.0; 10.3; 14.7 | 0.5; 9.0; 14.2 | |
