@@ -35,5 +35,5 @@ request has the disk's history id. Among mirrors of different histories, a resto
 
 ## Tests and cost
 
-`tests/integration/test_cluster_identity.py`, with foreign state of this and both earlier releases. A read request is
+`tests/integration/cluster_map/test_cluster_identity.py`, with foreign state of this and both earlier releases. A read request is
 9 bytes longer. A disk of an earlier release serves no read until its node has reached the map service once.

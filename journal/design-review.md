@@ -23,7 +23,7 @@ shape. Every duplicate below was found by reading, or by its name.
 | Defect | The client and the shard each defined `epochfs::GrantKey`, in one program. It worked only because the layouts were equal | One definition in `protocol/grant_key.h`; a test rejects a type that two headers define |
 | Defect | `client list` showed pid 0 for benchmark clients: one of four copies of their options omitted it | `MakeProcessClientOptions` |
 | Defect | The scale scenarios read metrics through `http_proxy`, unlike the other tests | They use the harness's HTTP client |
-| Layering | No include violated it, but nothing checked that: all modules share one include directory | `tests/integration/test_layering.py` |
+| Layering | No include violated it, but nothing checked that: all modules share one include directory | `tests/integration/repository/test_layering.py` |
 | Layering | `simulation_test` compiled sources of a unit test | They moved to `tests/support/` |
 | Two jobs | `etcd_member.cc`: the admission protocol and the command line of etcd | `etcd_admission.cc` |
 | Two jobs | `tls_network.cc`: certificate generation and the transport | `runtime/tls/` |

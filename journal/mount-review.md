@@ -20,7 +20,7 @@ They ran on real mounts on Linux 7.3. Rows marked "read" have no directed run.
 | The mount is killed while an invalidation waits for a writeback | **Hung**; fixed | Paused storage nodes |
 | A Python signal handler raises just after `open` or `connect` has succeeded | **Leaked the handle**; fixed | An injected exception, for `open` |
 
-The first four are in `tests/integration/test_mount_scheduling.py`.
+The first four are in `tests/integration/mounts/test_mount_scheduling.py`.
 
 ## A `stat` keeps the pages
 

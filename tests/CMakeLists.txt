@@ -25,8 +25,8 @@ foreach(module ${modules})
   add_sharded_test(${module}_test 3)
 endforeach()
 
-# tests/integration/test_security.py runs it against a real cluster.
-add_executable(authorization_test integration/authorization_test.cc)
+# tests/integration/security/test_security.py runs it against a real cluster.
+add_executable(authorization_test integration/security/authorization_test.cc)
 target_link_libraries(authorization_test PRIVATE epochfs_test_support GTest::gmock_main)
 
 if(EPOCHFS_SANITIZERS)

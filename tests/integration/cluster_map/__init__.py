@@ -1,0 +1,1 @@
+"""The map service, etcd, and restores of the map."""

@@ -1,0 +1,1 @@
+"""Fault scenarios under load, and the tests of their checker."""

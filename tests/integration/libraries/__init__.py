@@ -1,0 +1,1 @@
+"""The C library, the Python package and the fsspec adapter."""

@@ -1,0 +1,1 @@
+"""Shards, split directories and their repair."""

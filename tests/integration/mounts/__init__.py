@@ -1,0 +1,1 @@
+"""Calls, caches and the life cycle of a mount."""

@@ -1,0 +1,1 @@
+"""Quotas of directories and users."""

@@ -1,0 +1,1 @@
+"""The manual, the source layout and the packages."""

@@ -1,0 +1,1 @@
+"""Keys, authorization and encryption."""

@@ -1,0 +1,126 @@
+"""`epochfs snapshot`."""
+
+import os
+import re
+import subprocess
+from datetime import datetime, timezone
+from pathlib import Path
+
+import pytest
+
+from harness import EPOCHFS, Cluster, Mount, wait_until
+from harness.trees import ACL_USER_ID, MIB, create_project, describe_tree
+
+MANUAL = Path(__file__).parents[3] / "docs" / "snapshots.md"
+
+
+def list_names(cluster: Cluster) -> list[str]:
+    return [snapshot["name"] for snapshot in cluster.run_json("snapshot", "list")]
+
+
+def get_error(cluster: Cluster, *arguments: str) -> str:
+    process = cluster.run("snapshot", *arguments, check=False)
+    assert process.returncode in (1, 2) and process.stdout == ""
+    return process.stderr
+
+
+def test_create_list_and_delete(
+    shared_cluster: Cluster, shared_mounts: tuple[Mount, Mount]
+) -> None:
+    cluster, mount, name = shared_cluster, shared_mounts[0], 'vor "März" 2027'
+    (mount / "retained").write_bytes(bytes(MIB))
+    created = cluster.run_json("snapshot", "create", name)
+    assert (created["name"], created["state"]) == (name, "complete")
+    assert datetime.fromisoformat(created["time"]) <= datetime.now(timezone.utc)
+    assert created in cluster.run_json("snapshot", "list")
+    assert name in cluster.run("snapshot", "list").stdout
+    assert "März" in get_error(cluster, "create", name)
+
+    (mount / "retained").unlink()
+    wait_until(
+        lambda: any(row["retained_bytes"] >= MIB for row in cluster.run_json("snapshot", "list")),
+        "the snapshot retains the removed file",
+    )
+    cluster.run("snapshot", "delete", name)
+    assert name not in os.listdir(mount / ".snapshots")
+    assert "März" in get_error(cluster, "delete", name)
+    wait_until(lambda: name not in list_names(cluster), "the deletion is finished")
+
+
+@pytest.mark.parametrize("name", ["", ".", "..", "a/b", "x" * 256, os.fsdecode(b"\xff"), "a\nb"])
+def test_invalid_name_is_refused(shared_cluster: Cluster, name: str) -> None:
+    assert "name" in get_error(shared_cluster, "create", name).lower()
+
+
+@pytest.mark.parametrize(
+    ("spec", "cause"),
+    [
+        ("", "SPEC"),
+        ("hourly", "INTERVAL=COUNT"),
+        ("hourly=-1", "hourly=-1"),
+        ("hourly=24,", "INTERVAL=COUNT"),
+        ("fortnightly=2", "fortnightly"),
+        ("daily=1,daily=2", "daily"),
+        ("daily=0", "daily"),
+        ("hourly=2000,daily=2000", "limit"),
+    ],
+)
+def test_invalid_schedule_is_refused(shared_cluster: Cluster, spec: str, cause: str) -> None:
+    assert cause in get_error(shared_cluster, "schedule", spec)
+    assert "Schedule: none" in shared_cluster.run("snapshot", "list").stdout
+
+
+def test_schedule_takes_snapshots(shared_cluster: Cluster) -> None:
+    cluster = shared_cluster
+    assert cluster.run_json("snapshot", "schedule", "Hourly=24, daily=7") == {
+        "counts": {"hourly": 24, "daily": 7},
+        "expire_when_full": False,
+    }
+    assert "Schedule: hourly=24,daily=7\n" in cluster.run("snapshot", "list").stdout
+
+    def has_both_snapshots() -> bool:
+        rows = cluster.run_json("snapshot", "list")
+        intervals = {row["schedule"] for row in rows if row["state"] == "complete"}
+        return intervals >= {"hourly", "daily"}
+
+    wait_until(has_both_snapshots, "each rule has a snapshot")
+    cluster.run("snapshot", "schedule", "none")
+    assert has_both_snapshots()
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="changing the user requires root")
+def test_owner_excludes_a_directory_with_the_client_key(
+    shared_cluster: Cluster, mounted_directories: tuple[Path, Path]
+) -> None:
+    directory = mounted_directories[0]
+    (directory / "file").touch()
+    assert "not a directory" in get_error(shared_cluster, "exclude", f"{directory.name}/file")
+    assert "does not exist" in get_error(shared_cluster, "exclude", "missing")
+    assert "working directory" in get_error(shared_cluster, "exclude", ".")
+    config_path = shared_cluster.create_key("excluder")
+    subprocess.run(["chown", "-R", str(ACL_USER_ID), config_path.parent], check=True)
+    command = [str(EPOCHFS), "snapshot", "exclude", directory.name, f"--config={config_path}"]
+    assert subprocess.run(command, user=ACL_USER_ID).returncode == 1
+    os.chown(directory, ACL_USER_ID, -1)
+    assert subprocess.run(command, user=ACL_USER_ID).returncode == 0
+
+
+def test_backup_script_of_the_manual(
+    shared_cluster: Cluster, shared_mounts: tuple[Mount, Mount], tmp_path: Path
+) -> None:
+    (script,) = re.findall(r"```sh\n(#!/bin/sh\n.*?)```", MANUAL.read_text(), re.DOTALL)
+    source, backup = shared_mounts[0] / "backup-source", tmp_path / "backup"
+    create_project(source)
+    # This rsync first changes the live tree, as a running job would.
+    (tmp_path / "rsync").write_text(f'#!/bin/sh\ndate >> {source}/log\nexec /usr/bin/rsync "$@"\n')
+    (tmp_path / "rsync").chmod(0o755)
+    environment = os.environ | {
+        "PATH": f"{tmp_path}:{EPOCHFS.parent}:{os.environ['PATH']}",
+        "EPOCHFS_CONFIG": str(shared_cluster.config_path),
+    }
+    for removed_name in "notes.txt", "empty":
+        expected = describe_tree(source)
+        subprocess.run(["sh", "-c", script, "backup", source, backup], env=environment, check=True)
+        assert describe_tree(backup) == expected != describe_tree(source)
+        (source / removed_name).unlink()
+    assert not (source / ".snapshots").exists()

@@ -1,0 +1,1 @@
+"""Storage nodes, their disks and their space."""

@@ -1,0 +1,1 @@
+"""Stored data and running clusters of earlier releases."""
