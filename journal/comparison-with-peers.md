@@ -104,7 +104,7 @@ The checkpoints are those of small shards, and their row is measured 15 s later,
 These three runs are of 0.1.0 (`5e7367d`), and were not repeated.
 They used two mounts on Linux 6.18, and give microseconds per file or call. Each mutation waits for its own durable
 commit of about 0.55 ms: `tar x` as root makes 5.8 per file, `cp -a` 4.2, and a rename between shards up to three.
-[posix.md](../docs/posix.md) has the times of whole tools.
+[Unmodified tools](#unmodified-tools) has the times of whole tools.
 
 | Operation | 100 items | 1,000 items |
 | --- | --- | --- |
@@ -126,6 +126,25 @@ commit of about 0.55 ms: `tar x` as root makes 5.8 per file, `cp -a` 4.2, and a 
 The kernel [splits](../docs/posix.md) each of these 1 MiB writes in two, because the buffer is not page-aligned. `dd bs=1M`
 writes 303; 347; 264 MiB/s. The disk alone allows 594; 505; 506 MiB/s for three synced copies in new files.
 `epochfs feed read` printed 200 records in 45 ms, and 183,655 in 379 ms (one run).
+
+## Unmodified tools
+
+Seconds of three alternating runs of `bench/tools/compare.sh`, as recorded in `9dd93e26`, before 0.2.0. EpochFS's outputs all equalled those on the local disk.
+
+| Workload | Local disk | EpochFS | CephFS |
+| --- | --- | --- | --- |
+| Snakemake with bwa, samtools and bcftools, 4 samples | 8.9, 8.3, 7.8 | 11.8, 11.0, 10.2 | 9.3, 9.3, 9.3 |
+| git: add 783 files, move them, check out, `gc`, `fsck` | 1.4, 1.5, 1.4 | 12.9, 12.3, 11.2 | 54.8, 42.5, 45.5 |
+| tar: extract those files, and archive them again | 0.08, 0.08, 0.08 | 4.7, 3.6, 3.6 | 6.6, 7.1, 7.2 |
+| rsync: copy them, and snapshot them with `--link-dest` | 0.34, 0.32, 0.32 | 8.1, 6.5, 7.0 | 10.5, 13.6, 16.3 |
+| `make -j8` of GoogleTest | 5.4, 4.6, 4.5 | 8.1, 7.6, 7.7 | 7.4, 6.9, 8.1 |
+| SQLite, rollback journal: 200 transactions by each client | 0.81, 0.54, 0.45 | 7.5, 7.0, 7.2 | 15.0, 16.2, 14.8; half of the rows were missing |
+
+The machine was a virtual machine with 32 AMD EPYC cores and one disk, which held all servers. EpochFS had
+its defaults and `--storage-quota 8GiB`. CephFS 16.2 had 6 OSDs, 4 active metadata servers, `ceph-fuse`,
+`mds_tick_interval = 0.01` and `client_dirsize_rbytes = false`, and was not tuned for
+SQLite. Only EpochFS makes every call durable before it returns, so a sequential tool pays a replicated
+sync for each create, write and attribute change. The Snakemake pipeline makes 6,500 writes.
 
 ## Method
 
