@@ -48,8 +48,10 @@ Result<ExtendedAttributes> ReadExtendedAttributes(const HostFile& file) {
 }
 
 // Returns whether it has changed any.
-Result<bool> CopyExtendedAttributes(const HostFile& source, const HostFile& destination) {
+Result<bool> CopyExtendedAttributes(const HostFile& source, const HostFile& destination,
+                                    bool may_need_removal) {
   ASSIGN_OR_RETURN(const ExtendedAttributes expected, ReadExtendedAttributes(source));
+  if (expected.empty() && !may_need_removal) return false;
   ASSIGN_OR_RETURN(const ExtendedAttributes current, ReadExtendedAttributes(destination));
   const std::string path = destination.GetStablePath();
   if (expected == current) return false;
@@ -88,34 +90,61 @@ Status CopyOwner(const struct stat& source, const std::string& path) {
   return MakeSystemError(errno, "cannot set the owner");
 }
 
-}  // namespace
+Result<struct stat> ReadStatus(const HostFile& copy) {
+  struct stat status = {};
+  RETURN_IF_ERROR(
+      CheckSystemCall(fstat(copy.descriptor.get(), &status), "cannot read the copy's attributes"));
+  return status;
+}
 
-Status CopyAttributes(const HostFile& source, const HostFile& destination) {
+// Copies all attributes but the times. `current` has the owner and the mode of `destination`.
+Status CopyPermissions(const HostFile& source, const HostFile& destination, struct stat current,
+                       bool may_have_extended_attributes) {
   const std::string path = destination.GetStablePath();
   const struct stat& expected = source.status;
-  struct stat current = {};
-  const auto read_current = [&] {
-    return CheckSystemCall(fstat(destination.descriptor.get(), &current),
-                           "cannot read the copy's attributes");
-  };
-  RETURN_IF_ERROR(read_current());
   // chown clears the setuid bit and the file capabilities, and an ACL changes the mode.
   const bool has_other_owner =
       current.st_uid != expected.st_uid || current.st_gid != expected.st_gid;
   if (has_other_owner) RETURN_IF_ERROR(CopyOwner(expected, path));
-  ASSIGN_OR_RETURN(const bool has_changed, CopyExtendedAttributes(source, destination));
-  if (has_other_owner || has_changed) RETURN_IF_ERROR(read_current());
+  ASSIGN_OR_RETURN(const bool has_changed,
+                   CopyExtendedAttributes(source, destination, may_have_extended_attributes));
+  if (has_other_owner || has_changed) {
+    ASSIGN_OR_RETURN(current, ReadStatus(destination));
+  }
 
   mode_t mode = expected.st_mode & ALLPERMS;
   if (current.st_uid != expected.st_uid) mode &= ~S_ISUID;
   if (current.st_gid != expected.st_gid) mode &= ~S_ISGID;
-  if (!S_ISLNK(expected.st_mode) && (current.st_mode & ALLPERMS) != mode) {
-    RETURN_IF_ERROR(CheckSystemCall(chmod(path.c_str(), mode), "cannot set the mode"));
-  }
-  if (HaveEqualTimes(current.st_mtim, expected.st_mtim)) return {};
-  const std::array times = {expected.st_atim, expected.st_mtim};
-  return CheckSystemCall(utimensat(AT_FDCWD, path.c_str(), times.data(), 0),
+  if (S_ISLNK(expected.st_mode) || (current.st_mode & ALLPERMS) == mode) return {};
+  return CheckSystemCall(chmod(path.c_str(), mode), "cannot set the mode");
+}
+
+Status CopyTimes(const HostFile& source, const HostFile& destination) {
+  const std::array times = {source.status.st_atim, source.status.st_mtim};
+  return CheckSystemCall(utimensat(AT_FDCWD, destination.GetStablePath().c_str(), times.data(), 0),
                          "cannot set the times");
+}
+
+}  // namespace
+
+Status CopyAttributes(const HostFile& source, const HostFile& destination) {
+  ASSIGN_OR_RETURN(const struct stat current, ReadStatus(destination));
+  RETURN_IF_ERROR(
+      CopyPermissions(source, destination, current, /*may_have_extended_attributes=*/true));
+  if (HaveEqualTimes(current.st_mtim, source.status.st_mtim)) return {};
+  return CopyTimes(source, destination);
+}
+
+Status CopyAttributesToNewFile(const HostFile& source, const HostFile& destination,
+                               bool may_have_acl) {
+  RETURN_IF_ERROR(CopyPermissions(source, destination, destination.status, may_have_acl));
+  return CopyTimes(source, destination);
+}
+
+bool MayHaveDefaultAcl(const HostFile& directory) {
+  const std::string path = directory.GetStablePath();
+  return getxattr(path.c_str(), "system.posix_acl_default", nullptr, 0) >= 0 ||
+         (errno != ENODATA && errno != EOPNOTSUPP);
 }
 
 bool HaveEqualTimes(const timespec& first, const timespec& second) {

@@ -13,6 +13,14 @@ namespace epochfs::tree {
 // Attributes that describe the source's file system, such as Lustre's layout, are omitted.
 Status CopyAttributes(const HostFile& source, const HostFile& destination);
 
+// The same for a regular file that the caller has created and written, with fewer calls.
+// `may_have_acl` is false if its directory cannot have given it one.
+Status CopyAttributesToNewFile(const HostFile& source, const HostFile& destination,
+                               bool may_have_acl);
+
+// Returns true unless `directory` is known to have none.
+bool MayHaveDefaultAcl(const HostFile& directory);
+
 bool HaveEqualTimes(const timespec& first, const timespec& second);
 
 }  // namespace epochfs::tree

@@ -85,6 +85,14 @@ Result<HostFile> CreateOrOpenDirectory(const Location& location, const HostFile&
   return directory;
 }
 
+DirectoryAccess ReadDirectoryAccess(const HostFile& directory) {
+  const bool is_private =
+      directory.status.st_uid == geteuid() && (directory.status.st_mode & (S_IRWXG | S_IRWXO)) == 0;
+  // The owner of any other directory could add a default ACL during the copy.
+  return {.is_private = is_private,
+          .may_have_default_acl = !is_private || MayHaveDefaultAcl(directory)};
+}
+
 class DirectoryCopier : public DirectoryVisitor {
  public:
   static Result<std::unique_ptr<DirectoryVisitor>> Open(const Location& source_location,
@@ -104,6 +112,7 @@ class DirectoryCopier : public DirectoryVisitor {
                   std::string name, CopyContext& context)
       : source_(std::move(source)),
         destination_(std::move(destination)),
+        access_(ReadDirectoryAccess(destination_)),
         parent_(parent),
         root_(parent == nullptr ? this : parent->root_),
         name_(std::move(name)),
@@ -118,16 +127,14 @@ class DirectoryCopier : public DirectoryVisitor {
       return MakeError(ErrorCode::kIsDirectory, "became a directory; repeat the command");
     }
     const Location destination = destination_.GetChild(name);
-    const bool is_private = destination_.status.st_uid == geteuid() &&
-                            (destination_.status.st_mode & (S_IRWXG | S_IRWXO)) == 0;
     if (source.status.st_nlink <= 1) {
-      return CopyNonDirectory(source, destination, is_private, context_.progress);
+      return CopyNonDirectory(source, destination, access_, context_.progress);
     }
     std::promise<HardLinkTable::CopyPath> promise;
     if (const auto first_copy = context_.hard_links.FindOrAdd(source.status, promise)) {
       return LinkToFirstCopy(first_copy->get(), destination);
     }
-    Status status = CopyNonDirectory(source, destination, is_private, context_.progress);
+    Status status = CopyNonDirectory(source, destination, access_, context_.progress);
     promise.set_value(status ? HardLinkTable::CopyPath(GetRelativePath(name)) : std::nullopt);
     return status;
   }
@@ -161,6 +168,7 @@ class DirectoryCopier : public DirectoryVisitor {
 
   const HostFile source_;
   const HostFile destination_;
+  const DirectoryAccess access_;  // Of destination_.
   const DirectoryCopier* const parent_;
   const DirectoryCopier* const root_;
   const std::string name_;
@@ -223,8 +231,8 @@ Status CopyTree(const std::string& source_path, const std::string& destination_p
                      OpenHostFile({.directory = destination.directory, .name = "."}, O_PATH,
                                   "cannot open the destination's directory"));
     RemoveTemporaryFiles(parent, destination.name);
-    RecordOutcome(CopyNonDirectory(source, destination, /*is_directory_private=*/false, progress),
-                  source_path, progress);
+    RecordOutcome(CopyNonDirectory(source, destination, DirectoryAccess(), progress), source_path,
+                  progress);
     return {};
   }
   if (IsUnrelatedDirectory(destination, source)) {

@@ -84,7 +84,7 @@ Result<std::string> ReadLinkTarget(const HostFile& link) {
 }
 
 // Fails with kAlreadyExists and without an effect if `location` exists.
-Status CreateCopy(const HostFile& source, const Location& location, bool is_directory_private,
+Status CreateCopy(const HostFile& source, const Location& location, DirectoryAccess access,
                   Progress& progress) {
   constexpr std::string_view kAction = "cannot create the copy";
   const mode_t type = source.status.st_mode & S_IFMT;
@@ -96,11 +96,11 @@ Status CreateCopy(const HostFile& source, const Location& location, bool is_dire
     RETURN_IF_ERROR(CheckSystemCall(readable_source.descriptor.get(), "cannot open"));
     // The final mode saves a commit, but must not apply to others before the owner and ACL do.
     const mode_t mode =
-        kPrivateMode | (is_directory_private ? source.status.st_mode & ACCESSPERMS : 0);
+        kPrivateMode | (access.is_private ? source.status.st_mode & ACCESSPERMS : 0);
     ASSIGN_OR_RETURN(HostFile copy,
                      OpenHostFile(location, O_WRONLY | O_CREAT | O_EXCL, kAction, mode));
     Status status = CopyData(readable_source, copy, progress);
-    if (status) status = CopyAttributes(source, copy);
+    if (status) status = CopyAttributesToNewFile(source, copy, access.may_have_default_acl);
     if (!status) {
       fchmod(copy.descriptor.get(), kPrivateMode);
       return status;
@@ -180,10 +180,10 @@ void RemoveTemporaryFiles(const HostFile& directory, const std::optional<std::st
   }
 }
 
-Status CopyNonDirectory(const HostFile& source, const Location& destination,
-                        bool is_directory_private, Progress& progress) {
+Status CopyNonDirectory(const HostFile& source, const Location& destination, DirectoryAccess access,
+                        Progress& progress) {
   const auto create = [&](const Location& location) {
-    return CreateCopy(source, location, is_directory_private, progress);
+    return CreateCopy(source, location, access, progress);
   };
   if (Status status = create(destination); !HasErrorCode(status, ErrorCode::kAlreadyExists)) {
     return status;

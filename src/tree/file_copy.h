@@ -13,15 +13,20 @@
 
 namespace epochfs::tree {
 
+// What is known about the directory of a copy. The defaults are valid for any directory.
+struct DirectoryAccess {
+  bool is_private = false;  // Only the caller can enter it.
+  bool may_have_default_acl = true;
+};
+
 // Removes what other runs have left while replacing `name`, or any entry of `directory`. A run that
 // is still replacing that entry then fails.
 void RemoveTemporaryFiles(const HostFile& directory, const std::optional<std::string>& name);
 
 // `source` may be an O_PATH descriptor. A regular file is up to date if its size and mtime are
-// equal; it then gets only the other attributes. `is_directory_private` means that only the caller
-// can enter the destination's directory.
-Status CopyNonDirectory(const HostFile& source, const Location& destination,
-                        bool is_directory_private, Progress& progress);
+// equal; it then gets only the other attributes.
+Status CopyNonDirectory(const HostFile& source, const Location& destination, DirectoryAccess access,
+                        Progress& progress);
 
 // Makes `destination` a hard link to `target`.
 Status CopyHardLink(const Location& target, const Location& destination, Progress& progress);

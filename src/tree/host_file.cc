@@ -23,7 +23,10 @@ Result<HostFile> OpenHostFile(const Location& location, int flags, std::string_v
   HostFile file{.descriptor = FileDescriptor(openat(location.directory, location.name.c_str(),
                                                     flags | O_NOFOLLOW | O_CLOEXEC, mode))};
   RETURN_IF_ERROR(CheckSystemCall(file.descriptor.get(), action));
-  RETURN_IF_ERROR(CheckSystemCall(fstat(file.descriptor.get(), &file.status), action));
+  // The creation has just given the kernel the attributes, so it need not ask the file system.
+  const int sync_flag = (flags & O_EXCL) != 0 ? AT_STATX_DONT_SYNC : 0;
+  RETURN_IF_ERROR(CheckSystemCall(
+      fstatat(file.descriptor.get(), "", &file.status, AT_EMPTY_PATH | sync_flag), action));
   return file;
 }
 

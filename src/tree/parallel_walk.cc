@@ -5,6 +5,7 @@
 #include <filesystem>
 #include <list>
 #include <mutex>
+#include <optional>
 #include <ranges>
 #include <system_error>
 #include <thread>
@@ -13,8 +14,16 @@
 namespace epochfs::tree {
 namespace {
 
+// A directory with more unvisited names than this per thread gets another thread before other
+// directories are opened, because it would otherwise finish long after them.
+constexpr size_t kMaxNamesPerThread = 1000;
+
 // Hands out a directory's names to the threads that share it.
 struct NameQueue {
+  size_t CountRemainingNames() const {
+    return names.size() - std::min<size_t>(names.size(), next_index);
+  }
+
   std::vector<std::string> names;
   std::atomic<size_t> next_index = 0;
 };
@@ -24,8 +33,11 @@ struct OpenDirectory {
   std::string name;       // The root's is its path.
   std::unique_ptr<DirectoryVisitor> visitor;
   NameQueue non_directories;
-  std::atomic<size_t> pending_count = 1;  // The listing, jobs and unfinished subdirectories.
   std::atomic<bool> has_errors = false;
+  // Walk::mutex_ guards the rest.
+  std::vector<std::string> subdirectory_names;  // Those without a job.
+  size_t non_directory_job_count = 0;
+  size_t pending_count = 1;  // The listing, running jobs and unfinished subdirectories.
   std::list<OpenDirectory>::iterator position;
 };
 
@@ -44,9 +56,9 @@ class Walk {
   Walk(const WalkOptions& options, Progress& progress) : options_(options), progress_(progress) {}
 
   void Run(std::unique_ptr<DirectoryVisitor> root, const std::string& root_path) {
-    std::vector<std::jthread> threads(options_.thread_count);
+    std::vector<std::jthread> threads(options_.thread_count - 1);
     try {
-      for (std::jthread& thread : threads) thread = std::jthread([this] { RunJobs(); });
+      for (std::jthread& thread : threads) thread = std::jthread([this] { RunJobs(std::nullopt); });
     } catch (const std::system_error& error) {
       {
         const std::scoped_lock lock(mutex_);
@@ -59,7 +71,7 @@ class Walk {
       RecordOutcome(MakeSystemError(error.code().value(), action), root_path, progress_);
       return;
     }
-    StartDirectory(nullptr, root_path, std::move(root));
+    RunJobs(StartDirectory(nullptr, root_path, std::move(root)));
   }
 
  private:
@@ -68,90 +80,122 @@ class Walk {
     std::string subdirectory_name;  // If empty, the job visits non-directories.
   };
 
-  void RunJobs() {
-    while (true) {
-      std::unique_lock lock(mutex_);
-      state_changed_.wait(lock, [this] { return is_finished_ || !jobs_.empty(); });
-      if (is_finished_) return;
-      const Job job = std::move(jobs_.back());
-      jobs_.pop_back();
-      lock.unlock();
-      if (job.subdirectory_name.empty()) {
-        VisitNonDirectories(*job.directory);
-      } else {
-        VisitSubdirectory(*job.directory, job.subdirectory_name);
-      }
+  enum class Priority : uint8_t {
+    kHigh,
+    kLow,  // Another thread for the non-directories, which competes for the directory's lock.
+    kNoJob,
+  };
+
+  // Each step returns the thread's next job in the same subtree, if there is one. So every open
+  // directory has a running thread below it.
+  void RunJobs(std::optional<Job> job) {
+    while (job || (job = WaitForJob())) {
+      job = job->subdirectory_name.empty()
+                ? VisitNonDirectories(*job->directory)
+                : VisitSubdirectory(*job->directory, job->subdirectory_name);
     }
   }
 
-  void StartDirectory(OpenDirectory* parent, const std::string& name,
-                      std::unique_ptr<DirectoryVisitor> visitor) {
+  // Chooses the directory with the fewest pending items, because the creation and the removal of a
+  // subdirectory also need its parent's lock. Returns nullopt at the end of the walk.
+  std::optional<Job> WaitForJob() {
+    const auto get_rank = [this](const OpenDirectory& directory) {
+      return std::pair(GetPriority(directory), directory.pending_count);
+    };
+    std::unique_lock lock(mutex_);
+    for (; !is_finished_; state_changed_.wait(lock)) {
+      const auto directory = std::ranges::min_element(directories_, {}, get_rank);
+      if (directory == directories_.end() || GetPriority(*directory) == Priority::kNoJob) continue;
+      ++directory->pending_count;
+      state_changed_.notify_one();  // There may be more jobs.
+      return TakeJob(*directory);
+    }
+    return std::nullopt;
+  }
+
+  // These three require mutex_.
+  bool AcceptsThread(const OpenDirectory& directory, size_t names_per_thread) const {
+    const size_t job_count = directory.non_directory_job_count;
+    return job_count < options_.threads_per_directory &&
+           directory.non_directories.CountRemainingNames() > job_count * names_per_thread;
+  }
+
+  Priority GetPriority(const OpenDirectory& directory) const {
+    if (is_stopped_) return Priority::kNoJob;
+    if (!directory.subdirectory_names.empty() || AcceptsThread(directory, kMaxNamesPerThread))
+      return Priority::kHigh;
+    return AcceptsThread(directory, /*names_per_thread=*/0) ? Priority::kLow : Priority::kNoJob;
+  }
+
+  Job TakeJob(OpenDirectory& directory) {
+    Job job{.directory = &directory};
+    if (directory.subdirectory_names.empty() || AcceptsThread(directory, kMaxNamesPerThread)) {
+      ++directory.non_directory_job_count;
+    } else {
+      job.subdirectory_name = std::move(directory.subdirectory_names.back());
+      directory.subdirectory_names.pop_back();
+    }
+    return job;
+  }
+
+  std::optional<Job> StartDirectory(OpenDirectory* parent, const std::string& name,
+                                    std::unique_ptr<DirectoryVisitor> visitor) {
     Result<std::vector<DirectoryEntry>> entries = ListDirectory(visitor->GetListedDirectory());
     std::unique_lock lock(mutex_);
-    OpenDirectory& directory = directories_.emplace_front(parent, name, std::move(visitor));
-    directory.position = directories_.begin();
-    if (entries) AddJobs(directory, std::move(*entries));
+    OpenDirectory& directory = directories_.emplace_back(parent, name, std::move(visitor));
+    directory.position = std::prev(directories_.end());
+    if (entries) {
+      for (DirectoryEntry& entry : *entries) {
+        (entry.is_directory ? directory.subdirectory_names : directory.non_directories.names)
+            .push_back(std::move(entry.name));
+      }
+      if (entries->size() > 1) state_changed_.notify_one();
+    }
     lock.unlock();
     if (!entries) RecordEntry(directory, "", std::unexpected(entries.error()));
-    ReleaseDirectory(&directory);
+    return ReleaseDirectory(&directory);
   }
 
-  // Requires mutex_.
-  void AddJobs(OpenDirectory& directory, std::vector<DirectoryEntry> entries) {
-    const size_t previous_count = jobs_.size();
-    std::vector<std::string>& names = directory.non_directories.names;
-    for (DirectoryEntry& entry : entries) {
-      if (entry.is_directory) {
-        jobs_.push_back({.directory = &directory, .subdirectory_name = std::move(entry.name)});
-      } else {
-        names.push_back(std::move(entry.name));
-      }
-    }
-    jobs_.insert(jobs_.end(), std::min<size_t>(names.size(), options_.threads_per_directory),
-                 {.directory = &directory});
-    directory.pending_count += jobs_.size() - previous_count;
-    state_changed_.notify_all();
-  }
-
-  void VisitNonDirectories(OpenDirectory& directory) {
+  std::optional<Job> VisitNonDirectories(OpenDirectory& directory) {
     NameQueue& queue = directory.non_directories;
     for (size_t index = 0; !is_stopped_ && (index = queue.next_index++) < queue.names.size();) {
       const std::string& name = queue.names[index];
       RecordEntry(directory, name, directory.visitor->VisitNonDirectory(name));
     }
-    ReleaseDirectory(&directory);
+    return ReleaseDirectory(&directory);
   }
 
-  void VisitSubdirectory(OpenDirectory& parent, const std::string& name) {
+  std::optional<Job> VisitSubdirectory(OpenDirectory& parent, const std::string& name) {
+    Result<std::unique_ptr<DirectoryVisitor>> visitor = parent.visitor->EnterSubdirectory(name);
+    if (visitor && *visitor) return StartDirectory(&parent, name, *std::move(visitor));
+    RecordEntry(parent, name, visitor ? Status() : std::unexpected(visitor.error()));
+    return ReleaseDirectory(&parent);
+  }
+
+  // Replaces one pending item of `directory` with its next job. Without one, ends that item, and
+  // after the last item finishes `directory` and repeats this for its parent.
+  std::optional<Job> ReleaseDirectory(OpenDirectory* directory) {
+    std::unique_lock lock(mutex_);
+    while (directory != nullptr) {
+      if (GetPriority(*directory) == Priority::kHigh) return TakeJob(*directory);
+      if (--directory->pending_count > 0) return std::nullopt;
+      lock.unlock();
+      FinishDirectory(*directory);
+      lock.lock();
+      directories_.erase(std::exchange(directory, directory->parent)->position);
+    }
+    is_finished_ = true;
+    state_changed_.notify_all();
+    return std::nullopt;
+  }
+
+  void FinishDirectory(OpenDirectory& directory) {
     if (!is_stopped_) {
-      Result<std::unique_ptr<DirectoryVisitor>> visitor = parent.visitor->EnterSubdirectory(name);
-      if (visitor && *visitor) {
-        StartDirectory(&parent, name, *std::move(visitor));
-        return;
-      }
-      RecordEntry(parent, name, visitor ? Status() : std::unexpected(visitor.error()));
+      const Status outcome = directory.visitor->Finish(directory.has_errors);
+      if (!outcome || !directory.has_errors) RecordEntry(directory, "", outcome);
     }
-    ReleaseDirectory(&parent);
-  }
-
-  // Ends one pending item of `directory`, and finishes each ancestor that has no other.
-  void ReleaseDirectory(OpenDirectory* directory) {
-    while (directory != nullptr && --directory->pending_count == 0) {
-      if (!is_stopped_) {
-        const Status outcome = directory->visitor->Finish(directory->has_errors);
-        if (!outcome || !directory->has_errors) RecordEntry(*directory, "", outcome);
-      }
-      OpenDirectory* parent = directory->parent;
-      if (parent != nullptr && directory->has_errors) parent->has_errors = true;
-      directory->visitor.reset();
-      const std::scoped_lock lock(mutex_);
-      directories_.erase(directory->position);
-      directory = parent;
-      if (directory == nullptr) {
-        is_finished_ = true;
-        state_changed_.notify_all();
-      }
-    }
+    if (directory.parent != nullptr && directory.has_errors) directory.parent->has_errors = true;
+    directory.visitor.reset();
   }
 
   // An empty `name` is `directory` itself.
@@ -172,7 +216,6 @@ class Walk {
 
   std::mutex mutex_;  // Guards the following.
   std::condition_variable state_changed_;
-  std::vector<Job> jobs_;  // A stack.
   std::list<OpenDirectory> directories_;
   bool is_finished_ = false;
 };

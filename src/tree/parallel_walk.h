@@ -42,8 +42,9 @@ struct WalkOptions {
   uint32_t threads_per_directory;
 };
 
-// Continues after an error, except that a lack of space or quota ends the walk. Depth comes first,
-// so the number of open directories is proportional to the thread count and the tree's depth.
+// Continues after an error, except that a lack of space or quota ends the walk. Each thread goes
+// depth first, so at most the thread count times the tree's depth of directories are open. The
+// threads work in different directories as long as there are enough.
 // `root` is like a result of EnterSubdirectory, and `root_path` is for messages.
 void WalkInParallel(Result<std::unique_ptr<DirectoryVisitor>> root, const std::string& root_path,
                     const WalkOptions& options, Progress& progress);
