@@ -80,7 +80,9 @@ Another model tested the default, the pacing and the comparison by headers, agai
 | Clones and snapshots of coded files across a forced map restore and seven rollbacks of all six disks | No wrong byte. What was readable afterwards stayed so through deletions, coding and two erased disks. In three of them, shards had lost their checkpoints and stayed down, as documented |
 | Six nodes with empty coded groups, drained or lost down to three | The health returned to `ok` |
 
-Beyond the guarantee, one rollback made a file unreadable whose replicas were on the old disks. The probable cause: it was coded after the copy, and its shard kept that change, so the shard
-released the replicas of a stripe that no longer existed. The release checks that the members are available, not that they have the fragments.
+Beyond the guarantee, one rollback made a file unreadable whose replicas were on the old disks. The first guess was that the shard had released the replicas
+of a stripe that no longer existed. The simulator disproved that: with all disks restored after the commit or after its checkpoint, the accepted loss aborts the attempt, and the file stays readable.
+It gives the same error only if the release precedes the restore and the shard keeps it, so that the old replicas are deleted as garbage. That stays a documented limit:
+the shard would have to keep every released replica that any node reports, for as long as some stripe might turn out to be lost.
 
 Not tested: power loss on real disks, and on real processes, replicas that differ but have valid checksums.

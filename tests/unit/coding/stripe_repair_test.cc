@@ -136,6 +136,36 @@ TEST(StripeRepairTest, AcceptedLossMakesTheGroupWritableAndKeepsTheOtherFragment
   EXPECT_THAT(fixture.GetStatus().problems(), testing::IsEmpty());
 }
 
+TEST(StripeRepairTest, UnreleasedReplicasOutlastTheAcceptedLossOfTheirStripe) {
+  for (const char* step : {"coding.attempt_committed", "coding.checkpoint_committed"}) {
+    SCOPED_TRACE(step);
+    CodingFixture fixture;
+    fixture.AddFile();
+    ASSERT_OK(fixture.SetCoding(true, /*delay_seconds=*/86400));
+    fixture.simulator().RunFor(30s);
+    std::map<SimulatedProcess*, SimulatedDisk::Snapshot> old_disks;
+    for (SimulatedProcess* node : fixture.cluster().nodes())
+      old_disks[node] = node->disk().TakeSnapshot();
+    for (SimulatedProcess* node : fixture.cluster().nodes()) {
+      node->Restart();  // Makes the copy fail the disk check.
+      ASSERT_TRUE(fixture.cluster().RunUntilHealthy());
+    }
+    ASSERT_OK(fixture.SetCoding(true));
+    ASSERT_NO_FATAL_FAILURE(fixture.RunUntilTracePoint(step));
+    for (const auto& [node, old_disk] : old_disks) {
+      node->Crash();
+      node->disk().RestoreSnapshot(old_disk);
+      node->Restart();
+    }
+    fixture.simulator().RunFor(30s);
+    for (uint32_t node_id = 1; node_id <= old_disks.size(); ++node_id)
+      std::ignore = fixture.ChangeNode(NodeId{node_id}, pb::ChangeNodeRequest::ACCEPT_LOSS);
+    ASSERT_TRUE(fixture.cluster().RunUntilHealthy());
+    fixture.simulator().RunFor(2min);
+    fixture.ExpectFilesIntact();
+  }
+}
+
 TEST(StripeRepairTest, LossOfAsManyMembersAsParityFragmentsNeedsNoAcceptance) {
   CodingFixture fixture(18);
   const std::string path = fixture.AddFile();
