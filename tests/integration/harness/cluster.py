@@ -106,10 +106,11 @@ class Cluster:
         self._cleanup.callback(process.kill)
         return process
 
-    def mount(self, *options: Argument, **spawn_options: Any) -> Mount:
-        """Mount a new client on a new directory."""
-        path = self.client_directory / f"mount-{self._process_count + 1}"
-        path.mkdir()
+    def mount(self, *options: Argument, path: Path | None = None, **spawn_options: Any) -> Mount:
+        """Mount a new client on `path`, or on a new directory."""
+        if path is None:
+            path = self.client_directory / f"mount-{self._process_count + 1}"
+            path.mkdir()
         mount = Mount(path, self.spawn("mount", path, *options, **spawn_options))
         self._cleanup.callback(mount.kill)
         mount.wait_until_mounted()

@@ -1,0 +1,306 @@
+"""Snapshots, coding, clones and an upgrade from the previous release, together under faults.
+
+Run it with `scripts/check-promises.sh -n 2 -k test_release_audit`. EPOCHFS_AUDIT_SEED selects
+other calls and faults. `python3 -m checker.audit FILE` checks a saved `events.jsonl` again.
+"""
+
+import itertools
+import multiprocessing
+import os
+import shutil
+import time
+from collections import Counter
+from collections.abc import Callable, Iterator, Sequence
+from contextlib import closing, contextmanager
+from functools import partial
+from pathlib import Path
+
+import pytest
+
+from checker.audit.checks import check_record
+from checker.audit.events import read_events
+from checker.audit.faults import FaultInjector, FaultType
+from checker.audit.workers import Workload, run_processes
+from checker.scenario import check_promises, enable_audit_trace
+from harness import EPOCHFS, Cluster, Mount, wait_until
+from harness.program import PREVIOUS_EPOCHFS
+from harness.quota import assert_user_usage_matches_walk
+from harness.waiting import DEFAULT_TIMEOUT_S
+from storage.test_erasure_coding import get_bytes
+
+pytestmark = pytest.mark.long_scenario
+
+SEED = int(os.environ.get("EPOCHFS_AUDIT_SEED", 0))
+STORAGE_NODE_COUNT = 8  # The code is 4+2, and a group is writable with two nodes down.
+TREE_COUNT = 6
+ACTIVE_TREE_COUNT = 4  # The others keep the data of the first phase.
+MOUNT_FAULTS = ("evict_mount", "isolate_mount", "kill_mount", "pause_mount")
+
+PROCESS_FAULTS: list[FaultType] = [
+    *itertools.product(("kill", "erase", "pause"), ("metadata", "storage")),
+    ("kill", "map"),
+    ("pause", "map"),
+    ("erase", "etcd"),
+    ("isolate", "metadata"),
+]
+LINK_FAULTS: list[FaultType] = [
+    *itertools.product(("isolate", "lose_packets", "cut_from:map"), ("metadata", "storage")),
+    *itertools.product(("cut_from:metadata", "cut_from:all_mounts"), ("metadata", "storage")),
+    ("cut_from:storage", "metadata"),
+    ("cut_from:storage", "storage"),
+    ("cut_from:one_mount", "metadata"),
+    ("isolate", "map"),
+]
+DISK_FAULTS: list[FaultType] = [
+    *itertools.product(
+        ("old_disk", "foreign_disk", "cloned_disk", "erase"), ("storage", "metadata")
+    ),
+    *itertools.product(("old_disk", "cloned_disk"), ("storage", "map")),
+    ("old_disk", "etcd"),
+    ("foreign_disk", "storage"),
+]
+
+
+def add_setting(cluster: Cluster, line: str) -> None:
+    cluster.config_path.write_text(f"{line}\n{cluster.config_path.read_text()}")
+
+
+def get_record_path(cluster: Cluster) -> Path:
+    return cluster.log_directory / "events.jsonl"
+
+
+def start_cluster(cluster: Cluster, program: Path) -> FaultInjector:
+    options = "--storage-nodes", STORAGE_NODE_COUNT
+    cluster.run("cluster", "up", cluster.directory, *options, program=program)
+    injector = FaultInjector(cluster, get_record_path(cluster), SEED, program)
+    add_setting(cluster, "directory_split_entries = 12")
+    injector.stop_nodes(*injector.nodes)
+    injector.start_nodes(*injector.nodes)
+    injector.wait_until_healthy()
+    return injector
+
+
+@pytest.fixture
+def cluster(unstarted_cluster: Cluster, monkeypatch: pytest.MonkeyPatch) -> Cluster:
+    enable_audit_trace(unstarted_cluster, monkeypatch)
+    monkeypatch.setattr("subprocess._USE_VFORK", False)  # A child may block in closing a file.
+    return unstarted_cluster
+
+
+def start_workload(
+    injector: FaultInjector, phase: str, programs: Sequence[Path]
+) -> tuple[Workload, list[Mount]]:
+    mounts, victim = injector.start_mounts(programs)
+    cluster, paths = injector.cluster, [mount.path for mount in mounts]
+    return (
+        Workload(cluster, get_record_path(cluster), paths, victim.path, f"{SEED}-{phase}"),
+        mounts,
+    )
+
+
+def list_tree_workers(workload: Workload, tree_count: int) -> list[Callable[[], None]]:
+    return [partial(workload.change_tree, index) for index in range(tree_count)]
+
+
+def list_all_workers(workload: Workload) -> list[Callable[[], None]]:
+    lock_mounts = *workload.stable_mounts[:2], workload.victim_mount
+    return [
+        *list_tree_workers(workload, ACTIVE_TREE_COUNT),
+        *(partial(workload.manage_snapshots, index) for index in range(2)),
+        workload.read_snapshots,
+        workload.fill_user_quota,
+        *(partial(workload.write_under_lock, mount) for mount in lock_mounts),
+    ]
+
+
+@contextmanager
+def run_workers(
+    workload: Workload, mounts: Sequence[Mount], workers: Sequence[Callable[[], None]]
+) -> Iterator[None]:
+    """Also run the main job, and the history checker on the stable mounts."""
+    cluster, started = workload.cluster, multiprocessing.Event()
+
+    def check_history() -> None:
+        client = Cluster(cluster.directory, cluster.directory / workload.seed)
+        client.client_directory.mkdir()
+        client.log_directory = cluster.log_directory / workload.seed
+        client.log_directory.mkdir()
+        (client.log_directory / "audit").symlink_to(cluster.log_directory / "audit")
+        with closing(client), check_promises(client, mounts):
+            started.set()
+            workload.stopped.wait()
+
+    with run_processes([*workers, check_history], workload.stopped):
+        assert started.wait(DEFAULT_TIMEOUT_S)
+        yield
+
+
+def enable_new_features(workload: Workload) -> None:
+    workload.upgraded.set()
+    workload.cluster.run("pool", "set-coding", "data", "--delay", 0, "--min-size", "64KiB")
+
+
+def run_rounds(injector: FaultInjector, fault_types: Sequence[FaultType]) -> None:
+    """Apply each of `fault_types` once, two at a time, and disturb the victim in most rounds."""
+    shuffled_types = injector.random.sample(fault_types, len(fault_types))
+    mount_faults = itertools.cycle(injector.random.sample([*MOUNT_FAULTS, None], 5))
+    for index in range(0, len(shuffled_types), 2):
+        injector.run_round(shuffled_types[index:index + 2], next(mount_faults))
+
+
+def scan_everything(workload: Workload, mount: Path) -> None:
+    for index in range(TREE_COUNT):
+        workload.scan_tree(str(index), mount)
+    for name in workload.list_snapshots(mount):
+        workload.scan_snapshot(name, mount)
+    workload.scan_lock_slots(mount)
+
+
+def assert_valid_record(cluster: Cluster) -> None:
+    events = read_events(get_record_path(cluster))
+    violations = list(check_record(events))
+    print(
+        sorted(
+            Counter(f"{event.kind} {(event.error or '')[:40]}".strip() for event in events).items()
+        )
+    )
+    assert not violations, "\n".join(violations[:20])
+
+
+def finish_audit(injector: FaultInjector, workload: Workload) -> None:
+    """Read everything, also from the rebuilt state alone. Then delete it, which must free all."""
+    cluster = injector.cluster
+    scan_everything(workload, workload.victim_mount)
+    assert_valid_record(cluster)
+    assert_user_usage_matches_walk(cluster, workload.stable_mounts[0])
+    coded_bytes, used_bytes = get_bytes(cluster, "coded_bytes"), get_bytes(cluster, "used_bytes")
+    print(f"coded_bytes={coded_bytes} used_bytes={used_bytes}")
+    assert coded_bytes > 0
+
+    storage_names = injector.random.sample(cluster.list_node_names("storage"), 2)
+    metadata_names = cluster.list_node_names("metadata")
+    cluster.kill_nodes(*storage_names, *metadata_names)
+    cluster.erase_nodes(*storage_names, *metadata_names)
+    injector.start_nodes(*metadata_names)
+    mount = cluster.mount().path
+    scan_everything(workload, mount)
+    injector.start_nodes(*storage_names)
+    injector.wait_until_healthy()
+    cluster.run("fsck")
+
+    cluster.run("remove-tree", mount / "trees")
+    names = workload.list_snapshots(mount)
+    with run_processes(
+        [partial(workload.run_snapshot_command, "delete", name) for name in names], workload.stopped
+    ):
+        pass
+    assert workload.list_snapshots(mount) == []
+    assert_valid_record(cluster)
+    for path in mount.iterdir():
+        if path.is_dir() and not path.is_symlink():
+            cluster.run("remove-tree", path)
+        else:
+            path.unlink()
+    wait_until(lambda: get_bytes(cluster, "raw_bytes") == 0, "the data pool is empty")
+
+
+def write_first_data(injector: FaultInjector, phase: str, record_path: Path) -> None:
+    """Fill all trees without faults, and leave no client."""
+    workload, mounts = start_workload(injector, phase, 3 * [injector.programs["map-0"]])
+    workload.record_path = record_path
+    workload.create_directories(TREE_COUNT)
+    with run_processes(list_tree_workers(workload, TREE_COUNT), workload.stopped):
+        time.sleep(5)
+    unmount_all(injector, mounts)
+
+
+def unmount_all(injector: FaultInjector, mounts: Sequence[Mount]) -> None:
+    assert injector.victim is not None
+    for mount in (*mounts, injector.victim):
+        mount.unmount()
+
+
+def test_upgrade_under_faults(cluster: Cluster) -> None:
+    assert PREVIOUS_EPOCHFS.exists(), "run scripts/build-previous-release.sh"
+    injector = start_cluster(cluster, PREVIOUS_EPOCHFS)
+    write_first_data(injector, "old", get_record_path(cluster))
+    generator = injector.random
+    fault_types = iter(generator.sample(PROCESS_FAULTS, len(PROCESS_FAULTS)))
+
+    def upgrade_nodes(names: Sequence[str]) -> None:
+        for name in names:
+            injector.upgrade_node(name)
+            time.sleep(1)
+
+    workload, mounts = start_workload(
+        injector, "mixed", [PREVIOUS_EPOCHFS, PREVIOUS_EPOCHFS, EPOCHFS]
+    )
+    names = generator.sample(list(injector.nodes), len(injector.nodes))
+    with run_workers(workload, mounts, list_tree_workers(workload, ACTIVE_TREE_COUNT)):
+        for index, mount_fault in enumerate([None, *MOUNT_FAULTS]):
+            batch = names[index::5]
+            injector.run_round(
+                [next(fault_types)], mount_fault, partial(upgrade_nodes, batch), batch
+            )
+    unmount_all(injector, mounts)
+    assert_valid_record(cluster)
+
+    def upgrade_cluster() -> None:
+        wait_until(
+            lambda: cluster.run("cluster", "upgrade", check=False).returncode == 0,
+            "`cluster upgrade` succeeds",
+        )
+        enable_new_features(workload)
+        add_setting(cluster, "require_encryption = true")  # Each later restart applies it.
+
+    workload, mounts = start_workload(injector, "new", 3 * [EPOCHFS])
+    with run_workers(workload, mounts, list_all_workers(workload)):
+        injector.run_round([("pause", "storage"), ("kill", "map")], None, upgrade_cluster)
+        run_rounds(injector, list(fault_types))
+    finish_audit(injector, workload)
+
+
+def run_audit(
+    injector: FaultInjector, fault_types: Sequence[FaultType], should_crash_all: bool = False
+) -> None:
+    write_first_data(injector, "first", get_record_path(injector.cluster))
+    workload, mounts = start_workload(injector, "faults", 3 * [EPOCHFS])
+    enable_new_features(workload)
+    with run_workers(workload, mounts, list_all_workers(workload)):
+        run_rounds(injector, fault_types)
+        if should_crash_all:
+            injector.crash_all_nodes()
+    finish_audit(injector, workload)
+
+
+def test_partitions(cluster: Cluster) -> None:
+    run_audit(start_cluster(cluster, EPOCHFS), LINK_FAULTS)
+
+
+def test_crashes(cluster: Cluster) -> None:
+    run_audit(start_cluster(cluster, EPOCHFS), PROCESS_FAULTS, should_crash_all=True)
+
+
+def test_old_foreign_cloned_and_empty_disks(cluster: Cluster) -> None:
+    injector = start_cluster(cluster, EPOCHFS)
+
+    def make_spare_disks(kind: str, next_disks: Path | None) -> None:
+        """Write other data under the same ids, save the disks, and restart with `next_disks`."""
+        write_first_data(injector, kind, cluster.directory / f"{kind}.jsonl")
+        injector.stop_nodes(*injector.nodes)
+        injector.spare_disks[kind] = cluster.directory / kind
+        injector.copy_disks(injector.spare_disks[kind])
+        for name in injector.nodes:
+            injector.replace_disk(name, next_disks)
+        for path in (cluster.log_directory / "audit").iterdir():  # The instance ids will recur.
+            path.unlink()
+        injector.start_nodes(*injector.nodes)
+        injector.wait_until_healthy()
+
+    make_spare_disks("foreign_disk", None)
+    injector.stop_nodes(*injector.nodes)
+    injector.copy_disks(cluster.directory / "original")
+    injector.start_nodes(*injector.nodes)
+    make_spare_disks("cloned_disk", cluster.directory / "original")
+    shutil.rmtree(cluster.directory / "original")
+    run_audit(injector, DISK_FAULTS)

@@ -1,0 +1,81 @@
+"""Each check of the release audit accepts a valid record, and rejects one small change of it."""
+
+from dataclasses import replace
+from typing import Any
+
+import pytest
+
+from checker.audit.checks import QUOTA_BYTES, check_record
+from checker.audit.events import Entries, Event
+
+SNAPSHOT: Entries = {"0/a": "2", "1/b": "1"}
+TIMES = {"0/a": "5"}
+
+# By label: a call on tree 1 lies between two calls on tree 0, all during a snapshot's creation.
+VALID_EVENTS = {
+    "first": Event("change", "0", "stable", "", 1, 2, entries={"a": "1"}),
+    "second": Event("change", "0", "stable", "", 3, 4, entries={"a": "2"}),
+    "read": Event("read", "0", "stable", "", 5, 6, entries={"a": "2"}),
+    "create": Event("create", "daily", "", "", 10, 20),
+    "other_tree": Event("change", "1", "stable", "", 11, 12, entries={"b": "1"}),
+    "third": Event("change", "0", "stable", "", 13, 14, entries={"a": "3"}),
+    "fourth": Event("change", "0", "stable", "", 21, 22, entries={"a": "4"}),
+    "snapshot": Event("snapshot_scan", "daily", "stable", "", 23, 24, None, SNAPSHOT, TIMES),
+    "again": Event("snapshot_scan", "daily", "stable", "", 25, 26, None, SNAPSHOT, TIMES),
+    "copy": Event("snapshot_copy", "daily", "stable", "", 25, 26, None, SNAPSHOT),
+    "listing": Event("snapshot_list", "", "stable", "", 27, 28, entries={"daily": None}),
+    "delete": Event("delete", "daily", "", "", 30, 35),
+    "partial": Event("snapshot_scan", "daily", "stable", "", 29, 31, "ESTALE", {"0/a": "2"}),
+    "deleted": Event("snapshot_scan", "daily", "stable", "", 36, 37, "ENOENT"),
+    "last_listing": Event("snapshot_list", "", "stable", "", 36, 37),
+    "kill": Event("fault", "kill_mount", "victim", "", 40, 45),
+    "unmounted": Event("read", "0", "victim", "", 41, 42, entries={"a": None}),
+    "failed": Event("change", "0", "victim", "", 46, 47, "EIO", {"a": None, "c": "4"}),
+    "scan": Event("scan", "0", "stable", "", 48, 49, entries={"c": "4"}),
+    "last_scan": Event("scan", "0", "stable", "", 50, 51, entries={"c": "4"}),
+    "admitted": Event("quota_write", index=QUOTA_BYTES - 1, byte_count=1),
+    "refused": Event("quota_write", error="EDQUOT", index=QUOTA_BYTES - 1, byte_count=1),
+    "lock": Event("lock_write", "token", "stable", "", 1, 2),
+    "slots": Event("lock_scan", "", "stable", "", 3, 4, entries={"0": "token"}),
+}
+
+
+def list_violations(events: dict[str, Event]) -> list[str]:
+    return list(check_record(sorted(events.values(), key=lambda event: event.start_ns)))
+
+
+def test_valid_record_has_no_violation() -> None:
+    assert list_violations(VALID_EVENTS) == []
+
+
+@pytest.mark.parametrize(
+    ("label", "fields", "message"),
+    [
+        ("read", {"entries": {"a": "1"}}, "wrong answer"),
+        ("read", {"entries": {"a": None}}, "wrong answer"),
+        ("scan", {"entries": {"a": "4", "c": "4"}}, "wrong answer"),
+        ("last_scan", {"entries": {"a": "4"}}, "wrong answer"),
+        ("unmounted", {"mount": "stable"}, "wrong answer"),
+        ("failed", {"mount": "stable"}, "unexpected error"),
+        ("failed", {"error": "ENOENT"}, "unexpected error"),
+        ("kill", {"start_ns": 48, "end_ns": 49}, "unexpected error"),
+        ("again", {"error": "ESTALE"}, "unexpected error"),
+        ("create", {"error": "exit code 1"}, "unexpected error"),
+        ("snapshot", {"entries": {"0/a": "1", "1/b": "1"}}, "did not have the snapshot's state"),
+        ("snapshot", {"entries": {"0/a": "4", "1/b": "1"}}, "did not have the snapshot's state"),
+        ("snapshot", {"entries": {"0/a": "3"}}, "but not one that had returned before"),
+        ("again", {"entries": {"0/a": "3", "1/b": "1"}}, "the snapshot has changed"),
+        ("copy", {"entries": {"0/a": "2"}}, "the snapshot has changed"),
+        ("partial", {"entries": {"0/a": "0"}}, "the snapshot has changed"),
+        ("again", {"times": {"0/a": "6"}}, "times have changed"),
+        ("deleted", {"entries": {"0/a": "2"}}, "a deleted snapshot was readable"),
+        ("listing", {"entries": {}}, "lacks the snapshot"),
+        ("last_listing", {"entries": {"daily": None}}, "has the deleted snapshot"),
+        ("admitted", {"byte_count": 2}, "exceeds the quota"),
+        ("refused", {"index": QUOTA_BYTES * 95 // 100}, "EDQUOT at usage"),
+        ("slots", {"entries": {"0": "other"}}, "was overwritten"),
+    ],
+)
+def test_changed_record_has_a_violation(label: str, fields: dict[str, Any], message: str) -> None:
+    violations = list_violations(VALID_EVENTS | {label: replace(VALID_EVENTS[label], **fields)})
+    assert any(message in violation for violation in violations), violations
