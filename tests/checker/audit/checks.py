@@ -3,13 +3,16 @@
 import math
 from collections.abc import Iterator, Sequence
 from dataclasses import dataclass, replace
+from functools import cached_property
 
 from checker.audit.events import Entries, Event
+from checker.audit.tree_model import SCRATCH_DIRECTORY
 
 QUOTA_BYTES = 8 << 20
 MAX_RESERVED_FRACTION = 0.04
 EVICTION_ERRORS = {"EIO", "ENOTCONN", "ECONNABORTED"}
 DELETED_SNAPSHOT_ERRORS = {"ENOENT", "ESTALE"}
+SPACE_TAKING_CALLS = ("pwrite", "append", "copy", "fallocate")
 MIN_FAILED_CREATION_NS = 45e9  # `snapshot create` starts attempts for that long.
 
 Interval = tuple[float, float]
@@ -22,6 +25,11 @@ class TreeState:
     entries: Entries
     earliest_ns: float
     latest_ns: float
+
+    @cached_property
+    def snapshot_entries(self) -> Entries:
+        prefix = f"{SCRATCH_DIRECTORY}/"
+        return {path: text for path, text in self.entries.items() if not path.startswith(prefix)}
 
 
 @dataclass
@@ -54,20 +62,25 @@ def format_difference(actual: Entries, expected: Entries) -> str:
     )
 
 
-def drop_unmounted_calls(events: Sequence[Event]) -> list[Event]:
+def are_concurrent(first: Event, second: Event) -> bool:
+    return max(first.start_ns, second.start_ns) < min(first.end_ns, second.end_ns)
+
+
+def list_faults(events: Sequence[Event], kind: str) -> list[Event]:
+    return [event for event in select_events(events, "fault") if event.name == kind]
+
+
+def mark_unmounted_calls(events: Sequence[Event]) -> Iterator[Event]:
     """While a killed mount is replaced, its paths lead to an empty local directory."""
-    kills = [event for event in select_events(events, "fault") if event.name == "kill_mount"]
-    kept_events = []
+    kills = list_faults(events, "kill_mount")
     for event in events:
-        if event.kind != "fault" and any(
-            kill.mount == event.mount
-            and max(kill.start_ns, event.start_ns) < min(kill.end_ns, event.end_ns)
-            for kill in kills
-        ):
-            if event.error == "ENOENT" or (event.kind == "read" and None in event.entries.values()):
-                event = replace(event, error="ENOTCONN")
-        kept_events.append(event)
-    return kept_events
+        is_missing = event.error == "ENOENT" or (
+            event.kind == "read" and None in event.entries.values()
+        )
+        is_unmounted = any(
+            kill.mount == event.mount and are_concurrent(kill, event) for kill in kills
+        )
+        yield replace(event, error="ENOTCONN") if is_missing and is_unmounted else event
 
 
 def list_snapshot_lifetimes(events: Sequence[Event]) -> dict[str, SnapshotLifetime]:
@@ -78,23 +91,24 @@ def list_snapshot_lifetimes(events: Sequence[Event]) -> dict[str, SnapshotLifeti
 
 
 def check_errors(events: Sequence[Event]) -> Iterator[str]:
-    """A fault of a server changes no result. Only a mount that was disturbed gives errors."""
+    """A fault of a server changes no result. Only a mount that was disturbed gives EIO."""
     lifetimes, faults = list_snapshot_lifetimes(events), select_events(events, "fault")
-    for event in events:
-        is_allowed = (
-            event.error is None
-            or event.error in EVICTION_ERRORS
-            and any(
+
+    def is_error_allowed(event: Event) -> bool:
+        if event.error in EVICTION_ERRORS:
+            return any(
                 fault.mount == event.mount and fault.start_ns < event.end_ns for fault in faults
             )
-            or event.kind == "snapshot_scan"
-            and event.error in DELETED_SNAPSHOT_ERRORS
-            and not lifetimes[event.name].must_exist_during(event)
-            or event.kind == "create"
-            and event.end_ns - event.start_ns >= MIN_FAILED_CREATION_NS
-            or (event.kind, event.error) == ("quota_write", "EDQUOT")
-        )
-        if not is_allowed:
+        if event.kind == "snapshot_scan" and event.error in DELETED_SNAPSHOT_ERRORS:
+            return not lifetimes[event.name].must_exist_during(event)
+        if event.kind == "create":
+            return event.end_ns - event.start_ns >= MIN_FAILED_CREATION_NS
+        if event.error == "ENOSPC" and event.call.startswith(SPACE_TAKING_CALLS):
+            return any(are_concurrent(fault, event) for fault in list_faults(faults, "fill_pool"))
+        return (event.kind, event.error) == ("quota_write", "EDQUOT")
+
+    for event in events:
+        if event.error and not is_error_allowed(event):
             yield f"unexpected error: {event}"
 
 
@@ -105,7 +119,7 @@ def replay_tree(events: Sequence[Event], states: list[TreeState]) -> Iterator[st
     for event in events:
         entries = states[-1].entries
         if event.kind == "change" and event.error:
-            failed_change = event
+            failed_change = None if event.error == "ENOSPC" else event
         elif event.kind == "change":
             states.append(
                 TreeState(apply_changes(entries, event.entries), event.start_ns, event.end_ns)
@@ -148,13 +162,14 @@ def check_snapshot_instant(
         intervals = [
             (state.earliest_ns, end_ns)
             for state, end_ns in zip(states, ends_ns)
-            if state.entries == entries
+            if state.snapshot_entries == entries
         ]
         if not intersect_intervals(intervals, [creation_interval]):
             first_state = [state for state in states if state.latest_ns < creation.start_ns][-1]
+            difference = format_difference(entries, first_state.snapshot_entries)
             yield (
                 f"tree={name} did not have the snapshot's state during its creation: {scan}: "
-                f"intervals={intervals}; at first {format_difference(entries, first_state.entries)}"
+                f"intervals={intervals}; at first {difference}"
             )
             return
         instants = intersect_intervals(instants, intervals)
@@ -217,7 +232,7 @@ def check_lock_fencing(events: Sequence[Event]) -> Iterator[str]:
 
 
 def check_record(recorded_events: Sequence[Event]) -> Iterator[str]:
-    events = drop_unmounted_calls(recorded_events)
+    events = list(mark_unmounted_calls(recorded_events))
     yield from check_errors(events)
     tree_events = select_events(events, "change", "read", "scan")
     states_by_tree: dict[str, list[TreeState]] = {event.name: [] for event in tree_events}

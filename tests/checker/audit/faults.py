@@ -6,7 +6,7 @@ import shutil
 import subprocess
 import time
 from collections.abc import Callable, Collection, Iterator, Sequence
-from contextlib import AbstractContextManager, ExitStack, contextmanager
+from contextlib import AbstractContextManager, ExitStack, contextmanager, nullcontext
 from pathlib import Path
 
 from checker.audit.events import Event, record_event
@@ -24,6 +24,7 @@ from harness import EPOCHFS, Cluster, Mount, wait_until
 from harness.program import make_command
 
 STABLE_MOUNT_GROUP_IDS = range(MOUNT_GROUP_ID - 3, MOUNT_GROUP_ID)
+MAP_DELIVERY_S = 2  # A client may see a full flag for that long after it is cleared.
 
 # A kind of fault, and the role of the node that gets it.
 FaultType = tuple[str, str]
@@ -53,12 +54,18 @@ class FaultInjector:
         self.victim: Mount | None = None
 
     def start_nodes(self, *names: str, check: bool = True) -> None:
-        for name in names:
-            arguments = "cluster", "start", self.cluster.directory, name
-            command = make_command(*arguments, program=self.programs[name])
-            group_id = self._group_ids[name]
-            result = subprocess.run(command, group=group_id, capture_output=True, text=True)
-            assert result.returncode == 0 or not check, result
+        processes = [
+            subprocess.Popen(
+                make_command(
+                    "cluster", "start", self.cluster.directory, name, program=self.programs[name]
+                ),
+                group=self._group_ids[name],
+                stdout=subprocess.DEVNULL,
+            )
+            for name in names
+        ]
+        for process in processes:
+            assert process.wait() == 0 or not check, process
 
     def stop_nodes(self, *names: str) -> None:
         """Kill those of `names` that still run."""
@@ -119,8 +126,12 @@ class FaultInjector:
         mount_fault: str | None,
         run_during_faults: Callable[[], object] = lambda: None,
         spared_names: Collection[str] = (),
+        should_restart: bool = False,
     ) -> None:
-        """Overlap the faults for a random time, and wait until the cluster has recovered."""
+        """Overlap the faults for a random time, and wait until the cluster has recovered.
+
+        `spared_names` get no fault. With `should_restart`, the other nodes restart after theirs.
+        """
         status = self.cluster.get_status()
         names: list[str] = []
         for _, role in fault_types:
@@ -146,6 +157,9 @@ class FaultInjector:
             end_time = time.monotonic() + duration_s
             run_during_faults()
             time.sleep(max(0, end_time - time.monotonic()))
+        if should_restart:
+            self.stop_nodes(*names)
+            self.start_nodes(*names)
         heal_time = time.monotonic()
         self.wait_until_healthy()
         print(
@@ -168,6 +182,13 @@ class FaultInjector:
         match kind.split(":"):
             case ["kill" | "erase"]:
                 return self._kill_node(name, should_erase=kind == "erase")
+            case ["fill_pool"]:
+                return self._fill_pool()
+            case ["add_shard"]:
+                cluster.run("shard", "add")
+                return nullcontext()
+            case ["drain"]:
+                return self._drain_node(name)
             case ["pause"]:
                 return self._pause_node(name)
             case ["old_disk"]:
@@ -201,6 +222,22 @@ class FaultInjector:
             self.replace_disk(name, None)
         yield
         self.start_nodes(name)
+
+    @contextmanager
+    def _fill_pool(self) -> Iterator[None]:
+        (pool,) = (row for row in self.cluster.get_status()["pools"] if row["name"] == "data")
+        self.cluster.run("pool", "set-quota", "data", pool["used_bytes"])
+        wait_until(self.cluster.is_data_pool_full, "the pool is full")
+        yield
+        self.cluster.run("pool", "set-quota", "data", "none")
+        wait_until(lambda: not self.cluster.is_data_pool_full(), "the pool has space")
+        time.sleep(MAP_DELIVERY_S)
+
+    @contextmanager
+    def _drain_node(self, name: str) -> Iterator[None]:
+        self.cluster.run("node", "drain", name)
+        yield
+        self.cluster.run("node", "add", name)
 
     @contextmanager
     def _pause_node(self, name: str) -> Iterator[None]:

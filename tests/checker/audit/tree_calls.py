@@ -8,7 +8,14 @@ from collections.abc import Callable
 from contextlib import suppress
 from pathlib import Path
 
-from checker.audit.tree_model import XATTR_NAME, Inode, Tree, is_within, move_subtrees
+from checker.audit.tree_model import (
+    SCRATCH_DIRECTORY,
+    XATTR_NAME,
+    Inode,
+    Tree,
+    is_within,
+    move_subtrees,
+)
 from harness.system_calls import (
     FALLOC_FL_ZERO_RANGE,
     RENAME_EXCHANGE,
@@ -45,6 +52,8 @@ class CallPlanner:
 
     def plan_call(self, mount_path: Path, is_upgraded: bool, may_map: bool) -> Call:
         self._mount_path, self._is_upgraded = mount_path, is_upgraded
+        if SCRATCH_DIRECTORY not in self.tree:
+            return self._plan_mkdir(SCRATCH_DIRECTORY)
         weights = {
             self._plan_write: 12,
             self._plan_append: 4,
@@ -82,12 +91,16 @@ class CallPlanner:
 
     def _choose_path(self, has_type: Callable[[int], bool] = bool) -> str:
         """Return a random path of that type, or "" without one."""
-        paths = [path for path, inode in self.tree.items() if has_type(inode.mode)]
+        paths = [
+            path
+            for path, inode in self.tree.items()
+            if has_type(inode.mode) and path != SCRATCH_DIRECTORY
+        ]
         return self._random.choice(paths) if paths else ""
 
     def _choose_target(self) -> str:
         """Return a path that may exist, in a directory that exists."""
-        parent = self._choose_path(stat.S_ISDIR) if self._random.random() < 0.6 else ""
+        parent = self._random.choice(["", "", SCRATCH_DIRECTORY, self._choose_path(stat.S_ISDIR)])
         return os.path.join(parent, self._random.choice(NAMES))
 
     def _make_data(self) -> bytes:
@@ -175,21 +188,24 @@ class CallPlanner:
                 inode.xattr = self._random.randbytes(4).hex().encode()
                 return f"setxattr {path}", lambda: os.setxattr(real_path, XATTR_NAME, inode.xattr)
 
+    def _plan_mkdir(self, path: str) -> Call:
+        self.tree[path] = Inode(stat.S_IFDIR | 0o700)
+        return f"mkdir {path}", lambda: self._resolve_path(path).mkdir(0o700)
+
     def _plan_creation(self) -> Call | None:
         path, source = self._choose_target(), self._choose_path(stat.S_ISREG)
         if path in self.tree or len(self.tree) >= MAX_ENTRY_COUNT:
             return None
         real_path = self._resolve_path(path)
         match self._random.randrange(6):
-            case 0 | 1:
-                self.tree[path] = Inode(stat.S_IFDIR | 0o700)
-                return f"mkdir {path}", lambda: real_path.mkdir(0o700)
-            case 2:
+            case 0:
+                return self._plan_mkdir(path)
+            case 1:
                 target = self._random.randbytes(4).hex()
                 self.tree[path] = Inode(stat.S_IFLNK | 0o777)
                 self.tree[path].set_content(target.encode())
                 return f"symlink {path}", lambda: real_path.symlink_to(target)
-            case 3 if source:
+            case 2 | 3 if source:
                 self.tree[path] = self.tree[source]
                 real_source = self._resolve_path(source)
                 return f"link {source} {path}", lambda: os.link(real_source, real_path)

@@ -11,6 +11,7 @@ from pathlib import Path
 from checker.audit.events import Entries
 
 XATTR_NAME = "user.audit"
+SCRATCH_DIRECTORY = "scratch"  # In each tree. It is excluded from snapshots.
 
 
 @dataclass(eq=False)

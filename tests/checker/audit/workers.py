@@ -6,17 +6,20 @@ import multiprocessing
 import os
 import random
 import signal
+import stat
 import time
 from collections.abc import Callable, Iterator, Sequence
-from contextlib import AbstractContextManager, contextmanager, suppress
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import AbstractContextManager, ExitStack, contextmanager, suppress
 from dataclasses import dataclass, field
 from multiprocessing.synchronize import Event as ProcessEvent
 from pathlib import Path
 
 from checker.audit.checks import QUOTA_BYTES
-from checker.audit.events import Event, record_event
+from checker.audit.events import Entries, Event, record_event
 from checker.audit.tree_calls import STAGING_DIRECTORY, CallPlanner
-from checker.audit.tree_model import Tree, describe_model, read_inode, scan_directory
+from checker.audit.tree_model import Inode, Tree, describe_model, read_inode, scan_directory
+from epochfs import Client
 from harness import Cluster
 from harness.waiting import DEFAULT_TIMEOUT_S
 
@@ -25,6 +28,8 @@ QUOTA_UID = 61003
 QUOTA_FILE_COUNT = 8
 KEPT_SNAPSHOT_COUNT = 3  # Of each process that creates them.
 LOCK_SLOT_SIZE = 32
+HOT_FILE_SIZE = 8 << 20
+HOT_READER_COUNT = 24
 
 
 @contextmanager
@@ -64,12 +69,14 @@ class Workload:
     stable_mounts: list[Path]
     victim_mount: Path
     seed: str
+    may_fill_pool: bool = False
     upgraded: ProcessEvent = field(default_factory=multiprocessing.Event)
     stopped: ProcessEvent = field(default_factory=multiprocessing.Event)
 
     def create_directories(self, tree_count: int) -> None:
         root = self.stable_mounts[0]
         (root / STAGING_DIRECTORY).mkdir()
+        (root / STAGING_DIRECTORY / "slots").touch()
         for index in range(tree_count):
             (root / TREES_DIRECTORY / str(index)).mkdir(parents=True)
 
@@ -81,8 +88,8 @@ class Workload:
         planner.tree = self.scan_tree(name, self.stable_mounts[0])
         while not self.stopped.wait(generator.uniform(0, 0.02)):
             mount, old_entries = generator.choice(mounts), describe_model(planner.tree)
-            # An eviction would end this process with SIGBUS.
-            may_map = mount != self.victim_mount
+            # An eviction or a full pool would end this process with SIGBUS.
+            may_map = mount != self.victim_mount and not self.may_fill_pool
             call, make_call = planner.plan_call(mount, self.upgraded.is_set(), may_map)
             entries = dict.fromkeys(old_entries) | describe_model(planner.tree)
             changes = {
@@ -114,6 +121,36 @@ class Workload:
             with suppress(FileNotFoundError, NotADirectoryError):
                 event.entries[path] = read_inode(real_path).format_description()
 
+    def read_hot_file(self) -> None:
+        """Replace one file, and read it on enough library clients at once to get it relayed."""
+        generator, mount = random.Random(f"{self.seed}-hot"), self.stable_mounts[0]
+        path, staging_path = f"{TREES_DIRECTORY}/hot/file", mount / STAGING_DIRECTORY / "hot"
+        (mount / path).parent.mkdir()
+
+        def describe_content(content: bytes) -> Entries:
+            inode = Inode(stat.S_IFREG | 0o600)
+            inode.set_content(content)
+            return describe_model({"file": inode})
+
+        def read_file(client: Client) -> None:
+            with self._record(Event("read", "hot", "library")) as event, client.open(
+                path, "rb"
+            ) as file:
+                event.entries = describe_content(file.read())
+
+        with ExitStack() as cleanup, ThreadPoolExecutor(HOT_READER_COUNT) as executor:
+            config_path = self.cluster.config_path
+            clients = [cleanup.enter_context(Client(config_path)) for _ in range(HOT_READER_COUNT)]
+            while not self.stopped.wait(2):
+                content = generator.randbytes(HOT_FILE_SIZE)
+                staging_path.touch(0o600)
+                staging_path.write_bytes(content)
+                with self._record(
+                    Event("change", "hot", mount.name, entries=describe_content(content))
+                ):
+                    staging_path.rename(mount / path)
+                list(executor.map(read_file, clients))
+
     def manage_snapshots(self, worker_index: int) -> None:
         """Create snapshots, read or restore each, and delete them in a random order."""
         generator = random.Random(f"{self.seed}-snapshots-{worker_index}")
@@ -126,7 +163,7 @@ class Workload:
             if self.run_snapshot_command("create", name):
                 names.append(name)
                 self.scan_snapshot(name, generator.choice(self.stable_mounts))
-            if names and count % 4 == 3:
+            if names and count % 4 == 3 and not self.may_fill_pool:
                 self._copy_snapshot(generator.choice(names), generator.choice(self.stable_mounts))
             if len(names) > KEPT_SNAPSHOT_COUNT:
                 name = names.pop(generator.randrange(len(names)))
@@ -210,7 +247,6 @@ class Workload:
             event = Event("lock_write", f"{mount.name}-{count}", mount.name)
             with self._record(event), open(slots_path.with_name("lock"), "ab") as lock_file:
                 fcntl.flock(lock_file, fcntl.LOCK_EX)
-                slots_path.touch()
                 event.index = slots_path.stat().st_size // LOCK_SLOT_SIZE
                 time.sleep(generator.uniform(0, max_hold_s))
                 with open(slots_path, "r+b", buffering=0) as file:

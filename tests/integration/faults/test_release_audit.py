@@ -7,6 +7,7 @@ other calls and faults. `python3 -m checker.audit FILE` checks a saved `events.j
 import itertools
 import multiprocessing
 import os
+import re
 import shutil
 import time
 from collections import Counter
@@ -20,9 +21,10 @@ import pytest
 from checker.audit.checks import check_record
 from checker.audit.events import read_events
 from checker.audit.faults import FaultInjector, FaultType
-from checker.audit.workers import Workload, run_processes
+from checker.audit.tree_model import SCRATCH_DIRECTORY
+from checker.audit.workers import TREES_DIRECTORY, Workload, run_processes
 from checker.scenario import check_promises, enable_audit_trace
-from harness import EPOCHFS, Cluster, Mount, wait_until
+from harness import EPOCHFS, Cluster, Mount, fetch_url, wait_until
 from harness.program import PREVIOUS_EPOCHFS
 from harness.quota import assert_user_usage_matches_walk
 from harness.waiting import DEFAULT_TIMEOUT_S
@@ -102,12 +104,18 @@ def list_tree_workers(workload: Workload, tree_count: int) -> list[Callable[[], 
     return [partial(workload.change_tree, index) for index in range(tree_count)]
 
 
+def list_snapshot_workers(workload: Workload) -> list[Callable[[], None]]:
+    return [
+        workload.read_snapshots,
+        *(partial(workload.manage_snapshots, index) for index in (0, 1)),
+    ]
+
+
 def list_all_workers(workload: Workload) -> list[Callable[[], None]]:
     lock_mounts = *workload.stable_mounts[:2], workload.victim_mount
     return [
         *list_tree_workers(workload, ACTIVE_TREE_COUNT),
-        *(partial(workload.manage_snapshots, index) for index in range(2)),
-        workload.read_snapshots,
+        *list_snapshot_workers(workload),
         workload.fill_user_quota,
         *(partial(workload.write_under_lock, mount) for mount in lock_mounts),
     ]
@@ -136,6 +144,10 @@ def run_workers(
 
 
 def enable_new_features(workload: Workload) -> None:
+    for index in range(TREE_COUNT):
+        workload.cluster.run(
+            "snapshot", "exclude", f"{TREES_DIRECTORY}/{index}/{SCRATCH_DIRECTORY}"
+        )
     workload.upgraded.set()
     workload.cluster.run("pool", "set-coding", "data", "--delay", 0, "--min-size", "64KiB")
 
@@ -188,7 +200,7 @@ def finish_audit(injector: FaultInjector, workload: Workload) -> None:
     injector.wait_until_healthy()
     cluster.run("fsck")
 
-    cluster.run("remove-tree", mount / "trees")
+    cluster.run("remove-tree", mount / TREES_DIRECTORY)
     names = workload.list_snapshots(mount)
     with run_processes(
         [partial(workload.run_snapshot_command, "delete", name) for name in names], workload.stopped
@@ -255,21 +267,24 @@ def test_upgrade_under_faults(cluster: Cluster) -> None:
 
     workload, mounts = start_workload(injector, "new", 3 * [EPOCHFS])
     with run_workers(workload, mounts, list_all_workers(workload)):
-        injector.run_round([("pause", "storage"), ("kill", "map")], None, upgrade_cluster)
+        # A server that is down during the command joins again only after a restart.
+        down_nodes = [("pause", generator.choice(["storage", "metadata"])), ("kill", "map")]
+        injector.run_round(down_nodes, None, upgrade_cluster, should_restart=True)
         run_rounds(injector, list(fault_types))
     finish_audit(injector, workload)
 
 
-def run_audit(
-    injector: FaultInjector, fault_types: Sequence[FaultType], should_crash_all: bool = False
-) -> None:
+def prepare_workload(injector: FaultInjector) -> tuple[Workload, list[Mount]]:
     write_first_data(injector, "first", get_record_path(injector.cluster))
     workload, mounts = start_workload(injector, "faults", 3 * [EPOCHFS])
     enable_new_features(workload)
+    return workload, mounts
+
+
+def run_audit(injector: FaultInjector, fault_types: Sequence[FaultType]) -> None:
+    workload, mounts = prepare_workload(injector)
     with run_workers(workload, mounts, list_all_workers(workload)):
         run_rounds(injector, fault_types)
-        if should_crash_all:
-            injector.crash_all_nodes()
     finish_audit(injector, workload)
 
 
@@ -277,8 +292,36 @@ def test_partitions(cluster: Cluster) -> None:
     run_audit(start_cluster(cluster, EPOCHFS), LINK_FAULTS)
 
 
-def test_crashes(cluster: Cluster) -> None:
-    run_audit(start_cluster(cluster, EPOCHFS), PROCESS_FAULTS, should_crash_all=True)
+def has_relayed_data(cluster: Cluster) -> bool:
+    return any(
+        re.search(r"(?m)^epochfs_storage_relayed_bytes_total\S* [1-9]", metrics)
+        for node in cluster.list_nodes("storage")
+        for metrics in [fetch_url(f"http://{node.metrics_address}/metrics")]
+    )
+
+
+def test_crashes_with_a_hot_file(cluster: Cluster) -> None:
+    injector = start_cluster(cluster, EPOCHFS)
+    workload, mounts = prepare_workload(injector)
+    with run_workers(workload, mounts, [*list_all_workers(workload), workload.read_hot_file]):
+        wait_until(lambda: has_relayed_data(cluster), "a node has relayed the hot file")
+        run_rounds(injector, [*PROCESS_FAULTS, ("add_shard", "map"), ("drain", "storage")])
+        injector.crash_all_nodes()
+    finish_audit(injector, workload)
+
+
+def test_full_pool(cluster: Cluster) -> None:
+    injector = start_cluster(cluster, EPOCHFS)
+    workload, _ = prepare_workload(injector)
+    workload.may_fill_pool = True
+    workers = [*list_tree_workers(workload, TREE_COUNT), *list_snapshot_workers(workload)]
+    fault_types = injector.random.sample(PROCESS_FAULTS, len(MOUNT_FAULTS) + 1)
+    with run_processes(workers, workload.stopped):
+        for fault_type, mount_fault in zip(fault_types, [None, *MOUNT_FAULTS]):
+            time.sleep(3)
+            injector.run_round([("fill_pool", "map"), fault_type], mount_fault)
+    assert any(event.error == "ENOSPC" for event in read_events(get_record_path(cluster)))
+    finish_audit(injector, workload)
 
 
 def test_old_foreign_cloned_and_empty_disks(cluster: Cluster) -> None:
