@@ -1,6 +1,7 @@
 """Checks the record of an audit. Each check_* function yields one message for each violation."""
 
 import math
+import re
 from collections.abc import Iterator, Sequence
 from dataclasses import dataclass, replace
 from functools import cached_property
@@ -177,6 +178,10 @@ def check_snapshot_instant(
         yield f"the snapshot has a call, but not one that had returned before it began: {scan}"
 
 
+def remove_link_counts(entries: Entries) -> Entries:
+    return {path: text and re.sub(r" links=\d+", "", text) for path, text in entries.items()}
+
+
 def check_snapshots(
     events: Sequence[Event], states_by_tree: dict[str, list[TreeState]]
 ) -> Iterator[str]:
@@ -193,8 +198,11 @@ def check_snapshots(
                 yield f"a deleted snapshot was readable: {scan}"
             paths = scan.entries if scan.error else first_scan.entries
             expected = {path: first_scan.entries.get(path) for path in paths}
-            if scan.entries != expected:
-                difference = format_difference(scan.entries, expected)
+            actual = scan.entries
+            if scan.kind == "snapshot_copy":  # It lacks the links in excluded directories.
+                actual, expected = remove_link_counts(actual), remove_link_counts(expected)
+            if actual != expected:
+                difference = format_difference(actual, expected)
                 yield f"the snapshot has changed: {scan}: {difference}"
             elif not scan.times.items() <= first_scan.times.items():
                 yield f"the snapshot's times have changed: {scan}"

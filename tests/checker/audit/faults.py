@@ -168,6 +168,16 @@ class FaultInjector:
             flush=True,
         )
 
+    def run_short_fault(self, kind: str, role: str) -> None:
+        """Last about as long as the timeouts of a freeze and a failover, and await no recovery."""
+        name = self.random.choice(self._list_names(role))
+        with (
+            record_event(self._record_path, Event("fault", kind, call=name)),
+            self._disturb_node(kind, name),
+        ):
+            time.sleep(self.random.uniform(0.1, 2.5))
+        time.sleep(self.random.uniform(0, 2))
+
     def crash_all_nodes(self) -> None:
         with record_event(self._record_path, Event("fault", "crash_all")):
             self.cluster.kill_nodes(*self.nodes)

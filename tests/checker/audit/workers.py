@@ -27,6 +27,7 @@ TREES_DIRECTORY = "trees"
 QUOTA_UID = 61003
 QUOTA_FILE_COUNT = 8
 KEPT_SNAPSHOT_COUNT = 3  # Of each process that creates them.
+DELETION_THREAD_COUNT = 16
 LOCK_SLOT_SIZE = 32
 HOT_FILE_SIZE = 8 << 20
 HOT_READER_COUNT = 24
@@ -169,6 +170,21 @@ class Workload:
                 name = names.pop(generator.randrange(len(names)))
                 self.run_snapshot_command("delete", name)
                 self.scan_snapshot(name, generator.choice(self.stable_mounts))
+
+    def create_snapshots(self) -> None:
+        """Create one after another, so that most short faults interrupt a creation."""
+        generator = random.Random(f"{self.seed}-creator")
+        for count in itertools.count():
+            if self.stopped.wait(generator.uniform(0, 0.2)):
+                return
+            self.run_snapshot_command("create", f"short-{count}")
+
+    def scan_and_delete_snapshots(self, names: Sequence[str], mount: Path) -> None:
+        """Each scan overlaps the deletions of the earlier ones."""
+        with ThreadPoolExecutor(DELETION_THREAD_COUNT) as executor:
+            for name in names:
+                self.scan_snapshot(name, mount)
+                executor.submit(self.run_snapshot_command, "delete", name)
 
     def run_snapshot_command(self, kind: str, name: str) -> bool:
         with self._record(Event(kind, name)) as event:

@@ -22,7 +22,7 @@ from checker.audit.checks import check_record
 from checker.audit.events import read_events
 from checker.audit.faults import FaultInjector, FaultType
 from checker.audit.tree_model import SCRATCH_DIRECTORY
-from checker.audit.workers import TREES_DIRECTORY, Workload, run_processes
+from checker.audit.workers import KEPT_SNAPSHOT_COUNT, TREES_DIRECTORY, Workload, run_processes
 from checker.scenario import check_promises, enable_audit_trace
 from harness import EPOCHFS, Cluster, Mount, fetch_url, wait_until
 from harness.program import PREVIOUS_EPOCHFS
@@ -201,11 +201,7 @@ def finish_audit(injector: FaultInjector, workload: Workload) -> None:
     cluster.run("fsck")
 
     cluster.run("remove-tree", mount / TREES_DIRECTORY)
-    names = workload.list_snapshots(mount)
-    with run_processes(
-        [partial(workload.run_snapshot_command, "delete", name) for name in names], workload.stopped
-    ):
-        pass
+    workload.scan_and_delete_snapshots(workload.list_snapshots(mount), mount)
     assert workload.list_snapshots(mount) == []
     assert_valid_record(cluster)
     for path in mount.iterdir():
@@ -270,7 +266,7 @@ def test_upgrade_under_faults(cluster: Cluster) -> None:
         # A server that is down during the command joins again only after a restart.
         down_nodes = [("pause", generator.choice(["storage", "metadata"])), ("kill", "map")]
         injector.run_round(down_nodes, None, upgrade_cluster, should_restart=True)
-        run_rounds(injector, list(fault_types))
+        run_rounds(injector, [*fault_types, *generator.sample(LINK_FAULTS, 3)])
     finish_audit(injector, workload)
 
 
@@ -290,6 +286,32 @@ def run_audit(injector: FaultInjector, fault_types: Sequence[FaultType]) -> None
 
 def test_partitions(cluster: Cluster) -> None:
     run_audit(start_cluster(cluster, EPOCHFS), LINK_FAULTS)
+
+
+def test_short_faults_during_snapshot_creations(cluster: Cluster) -> None:
+    injector = start_cluster(cluster, EPOCHFS)
+    workload, _ = prepare_workload(injector)
+    fault_types = [row for row in (*PROCESS_FAULTS, *LINK_FAULTS) if row[1] == "metadata"]
+    with run_processes(
+        [*list_tree_workers(workload, TREE_COUNT), workload.create_snapshots], workload.stopped
+    ):
+        for fault_type in injector.random.sample(2 * fault_types, 2 * len(fault_types)):
+            injector.run_short_fault(*fault_type)
+        injector.wait_until_healthy()
+    log_text = "".join(path.read_text() for path in cluster.log_directory.glob("metadata-*.log"))
+    failed_attempt_count = log_text.count("an attempt to create snapshot")
+    print(f"failed_attempt_count={failed_attempt_count}")
+    assert failed_attempt_count > 0
+
+    names = workload.list_snapshots(workload.victim_mount)
+    injector.random.shuffle(names)
+    readers = [
+        partial(workload.scan_and_delete_snapshots, names[KEPT_SNAPSHOT_COUNT + index:: 3], mount)
+        for index, mount in enumerate(workload.stable_mounts)
+    ]
+    with run_processes(readers, workload.stopped):
+        pass
+    finish_audit(injector, workload)
 
 
 def has_relayed_data(cluster: Cluster) -> bool:
