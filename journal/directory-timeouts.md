@@ -136,8 +136,8 @@ Two cheaper fixes of the first were rejected by reasoning. Reading the attribute
 release of the grant also makes the kernel ignore the replies with the new mode. The worker's getattr at first tried to move an outdated entry, which
 stalled renames for 1 s beside remote moves and `chmod`.
 
-Files still have the first race: `faccessat2` of a descriptor passed in 1 of 600 tries after a `chmod` to 0, and none of 600 calls by path did.
-The same refresh would change a file's cached size, so it was not applied to them.
+Files still had the first race: `faccessat2` of a descriptor passed in 1 of 600 tries after a `chmod` to 0, and none of 600 calls by path did.
+The same refresh would change a file's cached size, so it was applied to them [only later](bugs/check-against-an-old-mode.md).
 
 With six mounts that use a directory, its `mv`, `mkdir` and `rmdir` took a median of 20 ms on a loaded machine, as without timeouts. The slowest `stat` through
 its parent took 241 ms instead of 53, also after the mount's own change. A loop of such changes delayed each walker once.

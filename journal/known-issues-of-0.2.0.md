@@ -22,7 +22,7 @@ The proofs are in the reviews of [mappings](limits-of-mappings.md), [calls and n
 | L5 | A direct read into a mapping is lost | Fixed, except for io_uring and local AIO beside a drop: no request | `test_writable_mount_without_privileges_is_refused` |
 | L6 | A writeback fails while its process exits | As L3 | `test_exiting_process_notices_its_failed_writeback`\* |
 | L7 | A store before an unlock is lost at an eviction | Fixed at level 2 | `test_sqlite_wal_commit_survives_a_crash_before_its_unlock`, `test_store_before_an_unlock_on_a_full_pool_survives_an_eviction` |
-| L8 | An evicted lock holder goes on | Fixed | `test_flock_command_fails_after_another_client_took_its_lock`, `test_lock_holder_loses_no_update_through_a_new_mount` |
+| L8 | An evicted lock holder goes on | Fixed. Through another client: protocol | `test_holder_of_a_lost_lock_is_fenced_on_another_mount_point`\*, `test_flock_command_fails_after_another_client_took_its_lock`, `test_lock_holder_loses_no_update_through_a_new_mount` |
 | L9 | A second process acknowledges a consumer's records | Protocol | `test_commands_with_one_name_and_key_share_a_cursor` |
 | L10 | A last commit is lost with its mark | Fault model | `test_loss_of_the_last_commit_and_its_mark_is_reported`\* |
 | L11 | `fsck` cannot name lost metadata changes | Fault model | `test_fsck_lists_a_metadata_change_lost_with_its_journal`\* |
@@ -30,10 +30,10 @@ The proofs are in the reviews of [mappings](limits-of-mappings.md), [calls and n
 | L13 | An old client after a restore of all disks | Fault model | `test_old_descriptors_change_no_file_of_the_successor` |
 | L14 | The records after a gap | Fault model | `test_file_keeps_the_records_after_one_that_no_disk_has`\* |
 | L15 | Python writes at exit | Fixed. Beside a daemon thread, the call raises | `test_destructor_of_a_global_object_can_write`, `test_exit_flushes_while_a_thread_holds_every_object` |
-| W1 | Large writes are not atomic | Fixed for io_uring, AIO and missing privileges. **Open** for unreadable buffers | `test_direct_write_to_a_full_pool_has_no_effect`, `test_aio_write_of_many_buffers_beyond_a_quota_has_no_effect` |
+| W1 | Large writes are not atomic | Fixed, except for an invalid or changing buffer | `test_uncopied_write_from_a_mapping_of_the_same_file_is_atomic`, `test_direct_write_to_a_full_pool_has_no_effect`, `test_aio_write_of_many_buffers_beyond_a_quota_has_no_effect` |
 | W2 | Large reads mix versions | Local | `test_aio_read_beside_overwrites_returns_successive_versions` |
 | W3 | A copy lacks a change that has not returned | POSIX | `test_copy_is_not_older_than_another_clients_read`\* |
-| W4 | Copies and mappings show zeros | Fixed for appends. Beside a truncation: local | `test_spliced_append_is_not_zeroed_in_its_pipe`, `test_copy_during_a_truncation_returns_no_zeros`\* |
+| W4 | Copies and mappings show zeros | Fixed for appends. Beside a truncation: local | `test_spliced_append_is_not_zeroed_in_its_pipe`, `ThreadOutsideThePidNamespaceZeroesNoAppend`, `MappingHasEachAppendBelowTheSizeOfAStat`, `test_copy_during_a_truncation_returns_no_zeros`\* |
 | W5 | An old cached size after overlapping changes | Fixed for mappings. The rest: no request | `test_copy_returns_with_the_size_of_an_overlapping_truncation`\* |
 | W6 | The position after overlapping appends | No request | `test_position_follows_an_append_beside_remote_appends`\* |
 | W7 | `RWF_NOAPPEND` appends | Fixed | `test_rwf_noappend_does_not_append_after_the_reuse_of_its_entry` |
@@ -67,5 +67,5 @@ The proofs are in the reviews of [mappings](limits-of-mappings.md), [calls and n
 The real-process tests of the fixed entries were run against 0.2.0, and each failed in at least one of its cases, with these exceptions. Those of L2 depend on a race, and passed in
 four runs; [they failed](bugs/zeroing-after-a-size-reply.md) when that release was made. That of W4 passed in one run, and failed in 4 of 6 on a later build without its fix. Those of L15 could not run without that release's library.
 
-**Open.** A write above 256 MiB is applied request by request if its buffer takes 5 s to load, or is a mapping of the same file. So is any split write with an invalid or changing buffer, which is its program's
-fault. The fence of L8 does not reach a holder that changes files through another mount point, which is another client, nor the successor of a mount of 0.2.0.
+**Open.** A split write with an invalid or changing buffer is applied request by request, which is its program's fault. The fence of L8 does not reach
+[another mount point](locks-across-mounts.md#another-mount-point-is-not-fenced), nor the successor of a mount of 0.2.0. On a read-only mount without a hidden inode, a page fault can briefly show the zeros of W4.

@@ -31,6 +31,20 @@ An independent test of it, by a model, found both.
 - **A lazy write applied in part beside page faults on its file.** A fault took a new page grant before the write had its stream. New grants now wait
   for the write (`test_uncopied_write_beyond_a_quota_has_no_effect_beside_page_faults`, which failed before).
 
+## A buffer that stalls
+
+A write above 256 MiB whose load timed out was repeated request by request. That included each write from a mapping of the same file, whose pages the write itself blocks.
+
+| Option | Verdict |
+| --- | --- |
+| Refuse it | A copy from a mapping would fail at each failover of its source |
+| Touch every page, and repeat the lazy write | The write drops the pages of its own file, and memory pressure any others |
+| Copy it to memory | Up to 2 GiB, for which a mount under a memory limit is killed |
+| **Copy it to an unnamed local file, without a timeout, and write lazily from that** | Chosen. The kernel can reclaim those pages. Without space for the file, the call fails without an effect |
+
+Only the second attempt makes that copy, so no other write costs more. The list of a call's buffers is now read without a timeout too, since the call holds nothing yet.
+`test_uncopied_write_from_a_mapping_of_the_same_file_is_atomic` showed another client sizes in steps of 1 MiB before.
+
 ## The attempt for io_uring failed
 
 A prototype chose among the entries of the caller's submission queues by the rule for AIO. A 12 MiB write under an 8 MiB quota then gave `EDQUOT`

@@ -30,6 +30,13 @@ not say whether a range lock belongs to a process or to an open file description
 - **libfuse unmounts by path.** `SIGTERM` to a detached mount removed its successor. A mount now compares the device first.
 - **A mapping or a thread can be the only user** of a locked file, so the scan reads those too.
 
+## Another mount point is not fenced
+
+A holder can lock through one mount and write through a second one, which is another client. That mount receives the same requests as from a process without a lock, and knows none of the first one's locks.
+It could read the other records of its host, but a paused mount loses its locks without writing anything. So every mount would have to check the others' leases before each change, and fail for all of its
+users while one is paused, because the child of `flock --close` cannot be identified. Even that would miss a library client, a local disk or another host. This was not built;
+`test_holder_of_a_lost_lock_is_fenced_on_another_mount_point` is an expected failure.
+
 ## Cost
 
 A call without a lock has none. An owner's first lock on a file adds a `pwrite` and an `fcntl`, and its last unlock a `pwrite`. Only a mount whose predecessor left locks reads `/proc`.

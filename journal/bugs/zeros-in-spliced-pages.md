@@ -43,7 +43,8 @@ No copy had zeros with the rule. Two changes, measured only together, give the l
 And a confirmed truncation lowers the bound above which replies count as changes; before, every later reply did.
 
 **Cost.** `EINTR` is far more frequent than the zeros were, because the woken zeroing thread competes with the copying threads for the lock. A reply that may change
-the size is written by the event loop. A caller outside the mount's PID namespace cannot be followed.
+the size is written by the event loop. A caller outside the mount's PID namespace cannot be followed, so the kernel is made to ignore its reply, which is safe now that
+[a new mode is stored first](check-against-an-old-mode.md) (`ThreadOutsideThePidNamespaceZeroesNoAppend`).
 
 **Tests.** `test_spliced_append_is_not_zeroed_in_its_pipe` failed in 4 of 6 runs before. `kernel_sizes_test.cc` has each order of events.
 
@@ -61,7 +62,7 @@ With both changes, measured only together: no signal and no zeros in 8,994 loads
 **`EINTR`.** `shutil.copyfile`, `socket.sendfile` and `cp` made 1,662 copies beside appends, with and without truncations. None failed, had zeros or was short.
 A raw `splice` gave `EINTR` in 0 of 1,056 calls beside one appender, 3 of 162 if its own mount appended too, and 44 of 1,497 with truncations. a3282f76 gave none.
 
-**Open: zeros below the size of `fstat`.** With a hidden inode, the same readers saw zeros in 16 of 13,265 loads, and in 54 of 12,990 on a3282f76. None concerned an append that had returned.
-Probably `fstat` reports the new size before the hidden last page is dropped. A `read` waits for that drop; making `fstat` do so too was not tried, and needs a check for deadlocks.
+**Zeros below the size of `fstat`.** With a hidden inode, the same readers saw zeros in 16 of 13,265 loads, and in 54 of 12,990 on a3282f76. None concerned an append that had returned.
+Probably `fstat` reports the new size before the hidden last page is dropped. That was [confirmed and fixed](zeros-below-the-size-of-a-stat.md) later.
 
 **Faults.** SQLite in WAL mode wrote through two mounts during three evictions and two kills, and kept all 432 commits. The 12 outputs of `gold` between those faults were right.

@@ -49,10 +49,10 @@ bool ReadAttributes(const FileDescriptor& file, int flags, struct statx& attribu
   return statx(file.get(), "", AT_EMPTY_PATH | flags, STATX_BASIC_STATS, &attributes) == 0;
 }
 
-Outcome FetchUntilCached(const FileDescriptor& file) {
+Outcome FetchUntilCached(const FileDescriptor& file, bool needs_size) {
   struct statx attributes{};
   const auto get_size_and_permissions = [&] {
-    return std::tuple(attributes.stx_size, attributes.stx_mode, attributes.stx_uid,
+    return std::tuple(needs_size ? attributes.stx_size : 0, attributes.stx_mode, attributes.stx_uid,
                       attributes.stx_gid);
   };
   for (int count = 0; count < kMaxFetchCount; ++count) {
@@ -197,7 +197,7 @@ FileDescriptor InodeUpdater::OpenNode(KernelNode node) const {
 void InodeUpdater::RunJob(Job& job, const Target& target) const {
   const auto fetch_attributes = [&](const FileDescriptor& file) {
     job.is_fetching = true;
-    job.outcome = FetchUntilCached(file);
+    job.outcome = FetchUntilCached(file, target.needs_size);
     job.is_fetching = false;
   };
   FileDescriptor file = OpenNode(target.node);

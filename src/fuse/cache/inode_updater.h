@@ -32,6 +32,7 @@ class InodeUpdater final : public InodeChannel {
     std::vector<pid_t> thread_ids;
     std::string path;
     bool should_search_all_processes = false;  // For a descriptor, after `thread_ids`.
+    bool needs_size = true;  // Otherwise the refresh ends once the kernel has the mode and owner.
   };
 
   enum class Outcome : uint8_t {

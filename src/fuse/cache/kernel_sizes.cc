@@ -25,9 +25,8 @@ Task<> KernelSizes::PrepareOpenReply(KernelNode node, FileHandle file, uint64_t 
   state.opening_threads[file] = thread_id;
   if (IsReadable(open_flags)) ++state.reader_count;
   if (!IsWritable(open_flags)) co_return;
-  const std::shared_ptr<ChangeReply>& reply = state.sizes.change_reply;
   if (state.writer_count == 0 && state.sizes.possible.HasValueBelow(size) &&
-      (!reply || reply->IsFromThread(thread_id) || reply->IsCertainlyApplied())) {
+      HasAppliedChangeReply(node, thread_id)) {
     // The kernel drops the pages after the reply.
     const uint64_t min_size = co_await EnforceMinSize(node, size, /*should_drop_pages=*/false);
     if (state.writer_count == 0 && !state.HasPendingNotification()) {
@@ -74,6 +73,19 @@ void KernelSizes::RecordChangingThread(KernelNode node, pid_t thread_id, bool ho
       std::make_shared<ChangeReply>(callers_.inspector, thread_id, holds_inode_lock);
 }
 
+bool KernelSizes::HasAppliedChangeReply(KernelNode node, pid_t thread_id) {
+  const std::shared_ptr<ChangeReply> reply = AcquireNode(node)->sizes.change_reply;
+  return !reply || reply->IsFromThread(thread_id) || reply->IsCertainlyApplied();
+}
+
+std::shared_ptr<ReportedPermissions> KernelSizes::GetPermissions(KernelNode node) {
+  const OpenNode* state = FindNode(node);
+  const ReportedSizes* sizes =
+      state != nullptr ? &state->sizes : closed_nodes_.FindPointer(node.id);
+  if (sizes != nullptr && sizes->permissions) return sizes->permissions;
+  return AcquireNode(node)->sizes.permissions = std::make_shared<ReportedPermissions>();
+}
+
 void KernelSizes::RecordLockAcquisition(KernelNode node) {
   OpenNode* state = FindNode(node);
   if (state != nullptr && state->sizes.change_reply)
@@ -96,8 +108,17 @@ Task<> KernelSizes::EndTruncation(KernelNode node) {
 void KernelSizes::RecordSize(CallingThread& request, KernelNode node, uint64_t size) {
   const NodeReference state = AcquireNode(node);
   ReportedSizes& sizes = state->sizes;
-  if (size < sizes.max_sent || (size > state->applied_size && sizes.possible.HasValueBelow(size)))
-    sizes.zeroings.AddReply(request, size, /*is_exposed=*/state->HasPendingNotification());
+  const bool may_change_size =
+      size < sizes.max_sent || (size > state->applied_size && sizes.possible.HasValueBelow(size));
+  if (may_change_size && size % getpagesize() != 0) {
+    if (request.thread_id() == 0) {
+      // Nothing would tell when this thread has zeroed the page, so the kernel must ignore the
+      // reply.
+      kernel_.InvalidateAttributes(node);
+    } else {
+      sizes.zeroings.AddReply(request, size, /*is_exposed=*/state->HasPendingNotification());
+    }
+  }
   RecordSize(node, size);
 }
 

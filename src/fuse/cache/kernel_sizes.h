@@ -14,6 +14,7 @@
 #include "fuse/cache/inode_channel.h"
 #include "fuse/cache/pending_zeroings.h"
 #include "fuse/cache/reply_table.h"
+#include "fuse/cache/reported_permissions.h"
 #include "fuse/cache/size_set.h"
 #include "protocol/limits.h"
 #include "runtime/pending_operations.h"
@@ -54,6 +55,10 @@ class KernelSizes {
   void RecordRestoredSize(KernelNode node);
   // See ChangeReply. Call directly before or after a reply that the kernel still waits for.
   void RecordChangingThread(KernelNode node, pid_t thread_id, bool holds_inode_lock = true);
+  // Returns true only if the kernel has applied that reply. `thread_id` waits for a later request.
+  bool HasAppliedChangeReply(KernelNode node, pid_t thread_id);
+  // Their record lasts as long as that of the sizes: while the node is open, and then for a while.
+  std::shared_ptr<ReportedPermissions> GetPermissions(KernelNode node);
   // Call at the arrival of a request that holds the inode lock.
   void RecordLockAcquisition(KernelNode node);
   // Enclose the change of a setattr request that sets the size. The node need not be open.
@@ -137,7 +142,8 @@ class KernelSizes {
 
     uint64_t last = 0;
     SizeSet possible;
-    std::shared_ptr<ChangeReply> change_reply;  // The last one, if it may be pending.
+    std::shared_ptr<ChangeReply> change_reply;         // The last one, if it may be pending.
+    std::shared_ptr<ReportedPermissions> permissions;  // Null until GetPermissions.
     PendingZeroings zeroings;
     uint64_t max_sent = 0;  // An upper bound, without the notifications that have yet to start.
     uint64_t recent_max_sent = 0;  // Since the start of `lowering_id`.

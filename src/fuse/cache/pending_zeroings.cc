@@ -1,7 +1,6 @@
 #include "fuse/cache/pending_zeroings.h"
 
 #include <sys/syscall.h>
-#include <unistd.h>
 
 #include <algorithm>
 #include <bit>
@@ -29,7 +28,6 @@ bool IsTransfer(const SystemCall& call) {
 }  // namespace
 
 void PendingZeroings::AddReply(CallingThread& request, uint64_t size, bool is_exposed) {
-  if (request.thread_id() == 0 || size % getpagesize() == 0) return;
   const bool should_prune =
       replies_.size() >= kMinPrunedReplyCount && std::has_single_bit(replies_.size());
   std::erase_if(replies_, [&](Reply& reply) {

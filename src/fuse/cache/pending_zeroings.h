@@ -15,7 +15,8 @@ namespace epochfs::fuse {
 // the kernel is told a larger size. See journal/bugs/zeros-in-spliced-pages.md.
 class PendingZeroings {
  public:
-  // Call directly before the reply with `size`. It `is_exposed` if a larger size may follow unseen.
+  // Call directly before the reply with `size`, which is within a page, to a visible thread. It
+  // `is_exposed` if a larger size may follow unseen.
   void AddReply(CallingThread& request, uint64_t size, bool is_exposed);
   // Call before the kernel is told `size` in any way.
   void RecordSize(uint64_t size);

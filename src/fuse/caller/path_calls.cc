@@ -158,6 +158,10 @@ Task<bool> MayResolveParentEntry(CallingThread& request, const SystemCall& call)
   co_return !paths || std::ranges::any_of(*paths, may_have_parent_entry);
 }
 
+bool IsStat(const SystemCall& call) {
+  return call.number == SYS_fstat || call.number == SYS_newfstatat || call.number == SYS_statx;
+}
+
 bool IsStatByPath(const SystemCall& call) {
   return call.number == SYS_newfstatat || call.number == SYS_statx;
 }

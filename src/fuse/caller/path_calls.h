@@ -35,6 +35,7 @@ Task<bool> IsCreatingName(CallingThread& request, std::string_view name);
 // Returns false only if `call` certainly follows no "..".
 Task<bool> MayResolveParentEntry(CallingThread& request, const SystemCall& call);
 
+bool IsStat(const SystemCall& call);
 bool IsStatByPath(const SystemCall& call);
 // For such a call. Returns its path relative to `mount_point`, or an empty one unless it names no
 // other file system, whose symbolic links this mount cannot see. Can block on a page fault.

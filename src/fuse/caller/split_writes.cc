@@ -54,24 +54,27 @@ Task<Result<SplitWrites::PreparedWrite>> SplitWrites::PrepareWrite(CallingThread
                    static_cast<uint64_t>(INT_MAX - (INT_MAX % getpagesize()))});
   if (size <= data.size()) co_return PreparedWrite{.data = data};
 
-  PreparedWrite write = co_await PrepareCall(
+  Result<PreparedWrite> write = co_await PrepareCall(
       request, std::make_shared<WriteBufferReader>(request, *buffers, data, size), data, size,
       may_be_lazy);
   if (request.is_answered())
     co_return MakeError(ErrorCode::kInterrupted, "thread_id={} was killed", thread_id);
+  if (!write) {
+    request.LogRefusal(inode, write.error().message);
+    co_return write;
+  }
   RecordRemainder(file, thread_id, call,
                   {.offset = offset + data.size(),
                    .size = size - data.size(),
-                   .is_applied = write.data.size() == size});
+                   .is_applied = write->data.size() == size});
   co_return write;
 }
 
 // A copy is preferred: a lazy write blocks its file while it loads, so it cannot load pages of that
 // file.
-Task<SplitWrites::PreparedWrite> SplitWrites::PrepareCall(CallingThread& request,
-                                                          std::shared_ptr<WriteBufferReader> reader,
-                                                          Bytes data, uint64_t size,
-                                                          bool may_be_lazy) {
+Task<Result<SplitWrites::PreparedWrite>> SplitWrites::PrepareCall(
+    CallingThread& request, std::shared_ptr<WriteBufferReader> reader, Bytes data, uint64_t size,
+    bool may_be_lazy) {
   Semaphore::Permit memory;
   // A stalled large write must not delay a call that is barely above one request.
   if (size > 2 * kMiB) {
@@ -85,8 +88,11 @@ Task<SplitWrites::PreparedWrite> SplitWrites::PrepareCall(CallingThread& request
       }
     }
     if (!memory) {
-      co_return PreparedWrite{.data = may_be_lazy ? reader->MakeLazyData(chunk_memory_) : data,
-                              .reader = reader};
+      Status status;
+      if (!may_be_lazy) status = co_await reader->SpoolBuffers();
+      if (HasErrorCode(status, WriteData::kLoadErrorCode)) co_return PreparedWrite{.data = data};
+      CO_RETURN_IF_ERROR(status);
+      co_return PreparedWrite{.data = reader->MakeLazyData(chunk_memory_), .reader = reader};
     }
   }
   const Result<Bytes> copy = co_await reader->CopyBuffers(memory);

@@ -32,7 +32,7 @@ class SplitWrites {
       : max_request_page_count_(max_request_page_count) {}
 
   // Returns what the request with `data` must write. If the result `may_be_lazy`, this never waits
-  // for memory.
+  // for memory. Otherwise it is a copy, in memory or in a SpoolFile.
   Task<Result<PreparedWrite>> PrepareWrite(CallingThread& request, InodeId inode, Transfer transfer,
                                            Bytes data, bool may_be_lazy);
   // After an error, the kernel sends no further request of that call.
@@ -60,8 +60,9 @@ class SplitWrites {
   void RecordRemainder(FileHandle file, pid_t thread_id, const SystemCall& call,
                        Remainder remainder);
   // Returns all `size` bytes of a call, or only the first request's `data`.
-  Task<PreparedWrite> PrepareCall(CallingThread& request, std::shared_ptr<WriteBufferReader> reader,
-                                  Bytes data, uint64_t size, bool may_be_lazy);
+  Task<Result<PreparedWrite>> PrepareCall(CallingThread& request,
+                                          std::shared_ptr<WriteBufferReader> reader, Bytes data,
+                                          uint64_t size, bool may_be_lazy);
   bool MayBeSplit(const SystemCall& call, size_t request_size) const {
     return fuse::MayBeSplit(call, request_size, max_request_page_count_);
   }

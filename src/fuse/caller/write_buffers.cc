@@ -155,7 +155,12 @@ Task<FoundBuffers> FindWriteBuffers(CallingThread& request, FirstWriteRequest fi
   };
   if (first.call.type == kSynchronous && !IsVectorCall(first.call))
     co_return find_buffers(request.inspector(), request.thread_id());
-  std::optional<FoundBuffers> buffers = co_await request.InspectMemory(find_buffers);
+  std::optional<FoundBuffers> buffers =
+      co_await (first.call.type == kSynchronous || first.call.type == kAio
+                    ? request.InspectCallMemory(find_buffers)
+                    : request.InspectMemory(find_buffers));
+  if (request.is_answered())
+    co_return MakeError(ErrorCode::kInterrupted, "thread_id={} was killed", request.thread_id());
   if (!buffers && first.call.type == kIoUring)
     co_return MakeError(ErrorCode::kInterrupted, "its io_uring queues are unreadable");
   if (buffers && !*buffers) request.LogRefusal(first.inode, buffers->error().message);
@@ -176,6 +181,24 @@ Task<Result<Bytes>> WriteBufferReader::CopyBuffers(Semaphore::Permit& memory) {
     co_return copied_size;
   };
   co_return co_await ReadRange(0, size_, run_copy);
+}
+
+Task<Status> WriteBufferReader::SpoolBuffers() {
+  WorkerReference& workers = request_.context().buffer_readers;
+  CO_ASSIGN_OR_RETURN(const auto spool,
+                      co_await ComputeOnWorker(workers, std::bind_front(SpoolFile::Create, size_)));
+  const auto run_copy = [this](ChunkCopy copy_chunk) {
+    return request_.InspectCallMemory(std::move(copy_chunk));
+  };
+  for (size_t offset = 0; offset < size_; offset += WriteData::kChunkSize) {
+    CO_ASSIGN_OR_RETURN(
+        const Bytes chunk,
+        co_await ReadRange(offset, std::min(WriteData::kChunkSize, size_ - offset), run_copy));
+    CO_RETURN_IF_ERROR(
+        co_await ComputeOnWorker(workers, [=] { return spool->WriteRange(offset, chunk); }));
+  }
+  spool_ = spool;
+  co_return {};
 }
 
 Task<Result<Bytes>> WriteBufferReader::ReadRange(size_t offset, size_t length,
@@ -220,6 +243,12 @@ Task<Result<Bytes>> WriteBufferReader::LoadChunk(std::weak_ptr<WriteBufferReader
       const absl::Cleanup notify_writer = [&] { load->ended.Set(); };
       if (!self->memory_)
         self->memory_ = co_await memory->Acquire(std::min(self->size_, WriteData::kMaxLoadedSize));
+      if (self->spool_) {
+        load->chunk = co_await ComputeOnWorker(
+            self->request_.context().buffer_readers,
+            std::bind_front(&SpoolFile::ReadRange, self->spool_, offset, length));
+        co_return;
+      }
       // A page fault can wait for this write, which blocks its file. So each copy has a timeout.
       load->chunk = co_await self->ReadRange(offset, length, [self](ChunkCopy copy_chunk) {
         return self->request_.InspectMemory(std::move(copy_chunk));

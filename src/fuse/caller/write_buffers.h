@@ -6,6 +6,7 @@
 
 #include "fuse/caller/call_buffers.h"
 #include "fuse/caller/calling_thread.h"
+#include "fuse/caller/spool_file.h"
 #include "stream/write_data.h"
 
 namespace epochfs::fuse {
@@ -38,6 +39,8 @@ class WriteBufferReader : public std::enable_shared_from_this<WriteBufferReader>
   // Copies all bytes, without a timeout. `memory` is null or a permit for that size. While a chunk
   // is stalled, it is released, so that no other write waits for this caller.
   Task<Result<Bytes>> CopyBuffers(Semaphore::Permit& memory);
+  // Copies all bytes to a SpoolFile, without a timeout. Later loads read that, and so never stall.
+  Task<Status> SpoolBuffers();
   // The result may outlive the reader, and then fails. Its first load takes a part of `memory`, so
   // a write that waits for its file holds none.
   WriteData MakeLazyData(Semaphore& memory);
@@ -54,6 +57,7 @@ class WriteBufferReader : public std::enable_shared_from_this<WriteBufferReader>
   const BufferList buffers_;
   const Bytes prefix_;
   const size_t size_;
+  std::shared_ptr<SpoolFile> spool_;
   Semaphore::Permit memory_;
   TaskScope loads_;
 };

@@ -122,10 +122,6 @@ DirectoryNodes::Location DirectoryNodes::GetLocation(KernelNode node) const {
   return entry == nullptr ? Location() : entry->location;
 }
 
-void DirectoryNodes::RecordPermissions(KernelNode node, const pb::Attributes& attributes) {
-  if (const Node* const entry = FindNodeById(node)) entry->permissions->Record(attributes);
-}
-
 std::shared_ptr<ReportedPermissions> DirectoryNodes::FindPermissions(KernelNode node) const {
   const Node* const entry = FindNodeById(node);
   return entry == nullptr ? nullptr : entry->permissions;

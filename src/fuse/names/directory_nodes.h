@@ -18,8 +18,8 @@
 #include <vector>
 
 #include "base/result.h"
+#include "fuse/cache/reported_permissions.h"
 #include "fuse/names/kernel_node.h"
-#include "fuse/names/reported_permissions.h"
 
 namespace epochfs::fuse {
 
@@ -62,8 +62,7 @@ class DirectoryNodes {
 
   // Returns the last location of the kernel's entry for `node`, or an empty one.
   Location GetLocation(KernelNode node) const;
-  // Both ignore a `node` that is no directory node, for which the second returns null.
-  void RecordPermissions(KernelNode node, const pb::Attributes& attributes);
+  // Returns null unless `node` is a directory node.
   std::shared_ptr<ReportedPermissions> FindPermissions(KernelNode node) const;
   bool IsDirectory(InodeId inode) const { return directories_.contains(inode); }
   bool HasSeveralNodes(InodeId directory) const;

@@ -1,5 +1,4 @@
 #include <sys/syscall.h>
-#include <unistd.h>
 
 #include "fuse/caller/path_calls.h"
 #include "fuse/names/deferred_rename.h"
@@ -51,25 +50,6 @@ Task<Freshness> PrepareDirectoryReply(Request& request, KernelNode node) {
   co_return is_descendant.value_or(false) ? Freshness::kDirectoryPermissions : Freshness::kExact;
 }
 
-// See ReportedPermissions. The mount's own threads send the refresh, and pass every check.
-Task<> ConfirmPermissions(Request& request, KernelNode directory,
-                          const pb::Attributes& attributes) {
-  MountState& mount = request.mount();
-  const auto permissions = mount.directory_nodes.FindPermissions(directory);
-  if (!permissions) co_return;
-  permissions->Record(attributes);
-  if (permissions->is_confirmed() ||
-      request.inspector().ReadProcessId(request.thread_id()) == getpid()) {
-    co_return;
-  }
-  co_await permissions->WaitUntilConfirmed(mount.runtime, [&]() -> Task<> {
-    co_await mount.kernel_sizes.WaitForChangingThread(directory);
-    InodeUpdater::Target target{.node = directory};
-    if (directory.id == mount.session.root().id) target.path = mount.mount_point;
-    co_await mount.inode_updater.RefreshAttributes(std::move(target), nullptr);
-  });
-}
-
 Task<Result<pb::Attributes>> ReadAttributes(Request& request, KernelNode node,
                                             std::optional<FileHandle> file) {
   MountState& mount = request.mount();
@@ -93,13 +73,17 @@ Task<Result<pb::Attributes>> ReadAttributes(Request& request, KernelNode node,
     if (request.thread().trace.former_parent.node_id != 0)
       mount.directory_timeouts.SuspendAllTimeouts();
   }
+  // No permission check follows the getattr of lseek.
+  if (attributes && !file && !request.is_mutation() &&
+      co_await ConfirmPermissions(request, node, *attributes)) {
+    attributes = co_await get_attributes();
+  }
   while (attributes &&
          !mount.kernel_link_counts.TryPrepareReply(request.thread_id(), *attributes)) {
     co_await mount.runtime.Sleep(KernelLinkCounts::kReplyRetryInterval);
     attributes = co_await get_attributes();
   }
   if (is_directory) {
-    if (attributes) co_await ConfirmPermissions(request, node, *attributes);
     co_await mount.directory_timeouts.WaitForOutdatedEntries(node);
     co_await mount.create_barrier.PrepareDirectoryReply(request, node);
   }
@@ -161,6 +145,8 @@ Task<Status> ReplyWithCurrentAttributes(Request& request, KernelNode node,
   if (attributes && co_await TryReplyToEvictedPermissionCheck(request, node, *attributes))
     co_return {};
   if (attributes) {
+    if (!request.mount().inode_updater.IsRefreshing(request.thread_id()))
+      co_await request.mount().page_cache.PrepareSizeReply(node.inode(), attributes->size());
     co_await (seeking_file
                   ? PrepareSeekReply(request, node, attributes->size())
                   : request.mount().kernel_sizes.PrepareStatReply(node, attributes->size()));

@@ -161,8 +161,8 @@ Task<Status> CreateFile(Request& request, KernelNode parent, std::string name, m
       co_await (is_unnamed
                     ? request.client().CreateUnnamed(request.caller(), parent.inode(), mode, flags)
                     : CreateOrOpenFile(request, parent.inode(), name, mode, flags)));
-  const fuse_entry_param entry = MakeFileEntry(request.mount(), parent, name, file.attributes);
-  request.mount().kernel_sizes.RecordSize(request, entry.ino, file.attributes.size());
+  const KernelNode node = request.mount().file_nodes.GetNode(InodeId{file.attributes.inode()});
+  const fuse_entry_param entry = RecordFileEntry(request, {parent.id, name}, node, file.attributes);
   request.mount().kernel_sizes.RecordChangingThread(entry.ino, request.thread_id(),
                                                     /*holds_inode_lock=*/false);
   co_return co_await ReplyWithFile(request, entry.ino, file, flags, &entry);

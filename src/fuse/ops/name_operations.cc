@@ -38,6 +38,7 @@ Task<Result<pb::Attributes>> FindUsableEntry(Request& request, KernelNode parent
                                Freshness::kDirectoryPermissions);
   };
   const bool is_restarted = request.IsRestarted();
+  bool has_confirmed_owner = false;
   auto attributes = co_await look_up();
   while (attributes) {
     const InodeId inode{attributes->inode()};
@@ -57,12 +58,15 @@ Task<Result<pb::Attributes>> FindUsableEntry(Request& request, KernelNode parent
     if (S_ISLNK(attributes->mode())) exists = co_await TryRetainSymlink(mount, inode);
     if (is_restarted && S_ISREG(attributes->mode())) exists = co_await TryRetainFile(mount, inode);
     if (S_ISDIR(attributes->mode())) break;
-    if (exists) {
+    const KernelNode file = mount.file_nodes.GetNode(inode);
+    // One wait is enough: a later change of the owner is concurrent with the call.
+    if (exists && !has_confirmed_owner && co_await ConfirmOwner(request, file, *attributes)) {
+      has_confirmed_owner = true;
+    } else if (exists) {
       // A reply that raises the cached size later zeroes the last page after it, even newer bytes.
-      if (mount.page_cache.MayHaveVisiblePages(inode)) {
-        co_await mount.kernel_sizes.FollowGrowth(mount.file_nodes.GetNode(inode),
-                                                 attributes->size(), /*should_drop_pages=*/true);
-      }
+      if (mount.page_cache.MayHaveVisiblePages(inode))
+        co_await mount.kernel_sizes.FollowGrowth(file, attributes->size(),
+                                                 /*should_drop_pages=*/true);
       if (mount.kernel_link_counts.TryPrepareReply(request.thread_id(), *attributes)) break;
       co_await mount.runtime.Sleep(KernelLinkCounts::kReplyRetryInterval);
     }
@@ -78,7 +82,7 @@ Task<Status> LookUpName(Request& request, KernelNode parent, std::string name) {
   const auto send_moved_entry = [&](KernelNode node, const pb::Attributes& attributes) {
     const fuse_entry_param entry{.ino = node.id, .attr = ToStat(attributes)};
     mount.directory_timeouts.RecordMove(mount.directory_nodes.GetLocation(node), {parent.id, name});
-    mount.directory_nodes.RecordPermissions(node, attributes);
+    GetPermissions(mount, node)->Record(attributes);
     return request.Reply(fuse_reply_entry, &entry);
   };
   if (mount.directory_mover.has_moves() &&
@@ -122,9 +126,7 @@ Task<Status> LookUpName(Request& request, KernelNode parent, std::string name) {
   // DirectoryTimeouts infers from /proc that a thread has the reply for a directory.
   if (file.id != 0 || !attributes) request.AllowThreadedReply();
   if (file.id == 0) co_return ReplyWithEntry(request, parent, name, attributes);
-  fuse_entry_param entry = MakeFileEntry(mount, parent, name, *attributes);
-  entry.ino = file.id;
-  mount.kernel_sizes.RecordSize(request, file, attributes->size());
+  const fuse_entry_param entry = RecordFileEntry(request, {parent.id, name}, file, *attributes);
   if (PublishAttributes(mount, file, *attributes)) PublishEntry(mount, parent, name, file);
   request.Reply(fuse_reply_entry, &entry);
   co_return {};

@@ -18,8 +18,7 @@ Task<Status> ReplyToRefresh(Request& request, KernelNode node) {
   co_await request.mount().kernel_sizes.DropPaddedPages(node, attributes.size());
   request.mount().kernel_link_counts.TryPrepareReply(request.thread_id(), attributes);
   request.mount().kernel_sizes.RecordSize(request, node, attributes.size());
-  request.mount().reported_attributes.Record(attributes);
-  const struct stat values = ToStat(attributes);
+  const struct stat values = RecordAttributes(request, node, attributes);
   request.Reply(fuse_reply_attr, &values, /*attr_timeout=*/0.0);
   co_return {};
 }
@@ -27,8 +26,9 @@ Task<Status> ReplyToRefresh(Request& request, KernelNode node) {
 Task<Status> LookUpInodePath(Request& request, KernelNode node) {
   CO_ASSIGN_OR_RETURN(auto attributes, co_await GetRefreshedAttributes(request, node.inode()));
   request.mount().kernel_link_counts.TryPrepareReply(request.thread_id(), attributes);
-  request.mount().reported_attributes.Record(attributes);
-  SendFileEntry(request, {.ino = node.id, .attr = ToStat(attributes)});
+  request.mount().kernel_sizes.RecordSize(request, node, attributes.size());
+  const fuse_entry_param entry{.ino = node.id, .attr = RecordAttributes(request, node, attributes)};
+  request.Reply(fuse_reply_entry, &entry);
   co_return {};
 }
 

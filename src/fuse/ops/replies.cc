@@ -17,9 +17,7 @@ Status ReplyWithDirectory(Request& request, KernelNode parent, const std::string
   const bool is_private = request.thread().IsRestartedRemoval(name);
   const bool is_known = !is_private && nodes.HasNodeAt(location, directory);
   ASSIGN_OR_RETURN(const KernelNode node, nodes.AcquireNode(directory, location, is_private));
-  mount.reported_attributes.Record(attributes);
-  nodes.RecordPermissions(node, attributes);
-  fuse_entry_param entry{.ino = node.id, .attr = ToStat(attributes)};
+  fuse_entry_param entry{.ino = node.id, .attr = RecordAttributes(request, node, attributes)};
   if (nodes.HasSeveralNodes(directory)) {
     // The kernel forgets the old nodes that no process uses, which frees their alias indexes.
     for (const auto& [old_parent, old_name] :
@@ -48,35 +46,44 @@ Task<bool> TryRetainSymlink(MountState& mount, InodeId inode) {
   co_return !HasErrorCode(target, ErrorCode::kStale);
 }
 
-fuse_entry_param MakeFileEntry(MountState& mount, KernelNode parent, const std::string& name,
-                               const pb::Attributes& attributes) {
-  mount.reported_attributes.Record(attributes);
-  mount.directory_nodes.RemoveLocation({parent.id, name});
-  return {.ino = mount.file_nodes.GetNode(InodeId{attributes.inode()}).id,
-          .attr = ToStat(attributes)};
+struct stat RecordAttributes(Request& request, KernelNode node, const pb::Attributes& attributes) {
+  MountState& mount = request.mount();
+  const auto permissions = GetPermissions(mount, node);
+  const auto record = [&](const pb::Attributes& sent_attributes) {
+    mount.reported_attributes.Record(sent_attributes);
+    permissions->Record(sent_attributes);
+    return ToStat(sent_attributes);
+  };
+  return request.is_mutation() ? record(permissions->KeepNewerPermissions(attributes))
+                               : record(attributes);
 }
 
-void SendFileEntry(Request& request, const fuse_entry_param& entry) {
-  request.mount().kernel_sizes.RecordSize(request, entry.ino, entry.attr.st_size);
-  request.Reply(fuse_reply_entry, &entry);
+fuse_entry_param RecordFileEntry(Request& request, const DirectoryNodes::Location& location,
+                                 KernelNode file, const pb::Attributes& attributes) {
+  const fuse_entry_param entry{.ino = file.id, .attr = RecordAttributes(request, file, attributes)};
+  request.mount().directory_nodes.RemoveLocation(location);
+  request.mount().kernel_sizes.RecordSize(request, file, attributes.size());
+  return entry;
 }
 
 Status ReplyWithEntry(Request& request, KernelNode parent, const std::string& name,
                       const Result<pb::Attributes>& attributes) {
   RETURN_IF_ERROR(attributes);
   if (S_ISDIR(attributes->mode())) return ReplyWithDirectory(request, parent, name, *attributes);
-  SendFileEntry(request, MakeFileEntry(request.mount(), parent, name, *attributes));
+  const KernelNode file = request.mount().file_nodes.GetNode(InodeId{attributes->inode()});
+  const fuse_entry_param entry = RecordFileEntry(request, {parent.id, name}, file, *attributes);
+  request.Reply(fuse_reply_entry, &entry);
   return {};
 }
 
 bool SendAttributes(Request& request, KernelNode node, const pb::Attributes& attributes) {
-  request.mount().reported_attributes.Record(attributes);
-  request.mount().directory_nodes.RecordPermissions(node, attributes);
-  struct stat values = ToStat(attributes);
+  struct stat values = RecordAttributes(request, node, attributes);
   if (request.mount().directory_gate.IsContended(node.inode()))
     values.st_blksize = kContendedDirectoryIoSize;
-  if (request.is_mutation() && !request.is_answered())
+  if (request.is_mutation() && !request.is_answered()) {
     request.mount().kernel_sizes.RecordChangingThread(node, request.thread_id());
+    GetPermissions(request.mount(), node)->RecordChangeReply();
+  }
   if (!request.is_mutation()) PublishAttributes(request.mount(), node, attributes);
   return request.Reply(fuse_reply_attr, &values, /*attr_timeout=*/0.0);
 }

@@ -4,17 +4,18 @@
 // Only the entries of directories get timeouts; see directory_timeouts.h.
 #pragma once
 
-#include "fuse/ops/request.h"
+#include "fuse/ops/permission_updates.h"
 
 namespace epochfs::fuse {
 
 // Keeps the target for the request that follows the lookup. Returns false if the link is deleted.
 Task<bool> TryRetainSymlink(MountState& mount, InodeId inode);
 
-// Describes an entry that is not a directory.
-fuse_entry_param MakeFileEntry(MountState& mount, KernelNode parent, const std::string& name,
-                               const pb::Attributes& attributes);
-void SendFileEntry(Request& request, const fuse_entry_param& entry);
+// Call directly before each reply with attributes, and send the result.
+struct stat RecordAttributes(Request& request, KernelNode node, const pb::Attributes& attributes);
+// The same for the entry of `file`, which is not a directory.
+fuse_entry_param RecordFileEntry(Request& request, const DirectoryNodes::Location& location,
+                                 KernelNode file, const pb::Attributes& attributes);
 
 // Replies with an entry of any type.
 Status ReplyWithEntry(Request& request, KernelNode parent, const std::string& name,

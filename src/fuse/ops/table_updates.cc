@@ -14,7 +14,8 @@ bool IsReservedName(std::string_view name) {
 
 bool MayHaveFileRow(MountState& mount, KernelNode node, const pb::Attributes& attributes) {
   return S_ISREG(attributes.mode()) && node.alias_index() == 0 &&
-         mount.file_nodes.GetNode(node.inode()).id == node.id && mount.kernel_sizes.IsIdle(node);
+         mount.file_nodes.GetNode(node.inode()).id == node.id && mount.kernel_sizes.IsIdle(node) &&
+         mount.kernel_sizes.GetPermissions(node)->is_confirmed();
 }
 
 bool MayHaveDirectoryRow(MountState& mount, KernelNode node, const pb::Attributes& attributes) {

@@ -60,13 +60,13 @@ Task<Status> WriteFile(Request& request, KernelNode node, const char* buffer, si
   if (file_info->writepage != 0)
     co_return MakeError(ErrorCode::kIo, "a read-only mount was remounted with rw, and mapped");
   request.mount().kernel_sizes.RecordLockAcquisition(node);
-  Status status;
-  for (const bool may_be_lazy : {true, false}) {
-    status = co_await WriteFromCaller(request, node, file, flags, offset, data, may_be_lazy);
+  // The second attempt has a copy. One in a file must be repeated until a page grant has ended.
+  for (bool may_be_lazy = true;; may_be_lazy = false) {
+    const Status status =
+        co_await WriteFromCaller(request, node, file, flags, offset, data, may_be_lazy);
     if (!status) request.mount().split_writes.RecordFailure(file, request.thread_id());
-    if (!HasErrorCode(status, WriteData::kLoadErrorCode) || request.is_answered()) break;
+    if (!HasErrorCode(status, WriteData::kLoadErrorCode) || request.is_answered()) co_return status;
   }
-  co_return status;
 }
 
 // Returns 0 if the data must be copied instead.

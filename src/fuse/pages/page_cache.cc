@@ -165,6 +165,14 @@ class PageCache::File final : public std::enable_shared_from_this<File> {
     co_return {};
   }
 
+  void RecordPadding(uint64_t offset) {
+    if (offset % getpagesize() != 0) padding_offsets.insert(offset);
+  }
+  void RemovePaddings(PageRange range) {
+    padding_offsets.erase(padding_offsets.lower_bound(range.lower()),
+                          padding_offsets.lower_bound(range.upper()));
+  }
+
   Task<> ReceiveRequestsOfThread(pid_t thread_id) {
     for (Duration delay = kMinThreadPollInterval;
          delay < kMaxThreadPollInterval &&
@@ -309,6 +317,10 @@ class PageCache::File final : public std::enable_shared_from_this<File> {
   uint64_t failure_count = 0;         // The calls of SignalFailure with an error.
   Status last_failure;
   TimePoint scan_deadline;
+  // The ends of the file at which a hidden page was loaded, and has zeros after them.
+  absl::btree_set<uint64_t> padding_offsets;
+  uint64_t size_reply_count = 0;  // The calls of PrepareSizeReply.
+  uint64_t last_reply_size = 0;
   std::optional<ContentVersion> page_version;  // No shared page is older.
   Timer poll_timer;
   TimePoint lease_expiry;
@@ -392,6 +404,7 @@ Task<> PageCache::ReuseRetainedPages(FileHandle handle) {
   file->hidden_gate.RecordCachedPages(entry->pages);
   file->has_read_hidden_pages = true;
   file->page_version = entry->version;
+  file->RecordPadding(attributes->size());
   file->FollowLease(boost::icl::upper(entry->pages));
 }
 
@@ -549,6 +562,7 @@ Task<Result<BytesList>> PageCache::ReadHiddenPages(FileHandle handle, uint64_t o
   const PendingOperations::Guard read = file->reads.Begin(++file->read_count);
   file->hidden_inode->MarkAsUsed();
   file->hidden_gate.RecordMissingPages(range);
+  file->RemovePaddings(range);
   CO_RETURN_IF_ERROR(file->CheckNotEvicted());
   file->has_read_hidden_pages = true;
   if (file->mappable_handles.contains(handle))
@@ -585,9 +599,15 @@ Task<Result<BytesList>> PageCache::ReadHiddenPages(FileHandle handle, uint64_t o
     watch_.RecordLoad(file->inode, range);
     client_.RecordPageRead(file->inode, length);
     CO_RETURN_IF_ERROR(co_await file->RecordPageVersion(handle));
+    const uint64_t size_reply_count = file->size_reply_count;
     CO_ASSIGN_OR_RETURN(BytesList data, co_await client_.Read(handle, offset, length));
     const size_t size = GetTotalSize(data);
+    if (size < length && size_reply_count != file->size_reply_count &&
+        offset + size < file->last_reply_size) {
+      co_return MakeError(ErrorCode::kRetry, "a stat has returned size={}", file->last_reply_size);
+    }
     CO_RETURN_IF_ERROR(check_end(offset + size));
+    file->RecordPadding(offset + size);
     file->FollowLease(range.upper());
     if (size < length) data.push_back(Bytes::FromString(std::string(length - size, '\0')));
     co_return data;
@@ -758,6 +778,20 @@ Task<Status> PageCache::PrepareReadReply(InodeId inode) {
   CO_ASSIGN_OR_RETURN(const auto attributes, co_await client_.GetAttributes(inode));
   co_await file->EvictOtherVersions(GetContentVersion(attributes));
   co_return {};
+}
+
+// Under a page grant, no other client can extend the file.
+Task<> PageCache::PrepareSizeReply(InodeId inode, uint64_t size) {
+  const FilePointer file = FindFile(inode);
+  if (!file) co_return;
+  ++file->size_reply_count;
+  file->last_reply_size = size;
+  while (file->may_have_shared_hidden_pages && !file->padding_offsets.empty() &&
+         *file->padding_offsets.begin() < size) {
+    const PageRange page = GetPageRange(*file->padding_offsets.begin(), 1);
+    co_await file->hidden_gate.EvictPages(PageSet(page));
+    file->RemovePaddings(page);
+  }
 }
 
 Task<> PageCache::Stop() {

@@ -110,6 +110,9 @@ class PageCache {
   Task<> DropVisiblePages(InodeId inode);
   // Call before the reply to a direct read, so that no page is older than its data.
   Task<Status> PrepareReadReply(InodeId inode);
+  // Call before a stat or a seek returns `size`, so that no hidden page has zeros for an append
+  // below it. That append's client may not have asked for the drop of the pages yet.
+  Task<> PrepareSizeReply(InodeId inode, uint64_t size);
 
   // Writes back and drops all writable pages, and fails later reads of them. Call before
   // unmounting.

@@ -124,6 +124,19 @@ def test_sqlite_does_not_replace_a_rollback_journal_through_a_new_mount(
         assert count_rows(connection) == 1
 
 
+@pytest.mark.xfail(
+    reason="a lock protects only calls through its own client", raises=AssertionError, strict=True
+)
+def test_holder_of_a_lost_lock_is_fenced_on_another_mount_point(shared_cluster: Cluster) -> None:
+    mount, other_mount = shared_cluster.mount(), shared_cluster.mount()
+    (mount / "lost-lock").touch()
+    with start_mapper(mount / "lost-lock", 0) as run_statement:
+        assert run_statement("import fcntl; fcntl.flock(descriptor, fcntl.LOCK_EX)")
+        end_mount(mount, "sigterm")
+        path = str(other_mount / "protected")
+        assert not run_statement(f"open({path!r}, 'w').close()")
+
+
 def test_only_a_file_that_is_still_locked_and_open_fences(shared_cluster: Cluster) -> None:
     mount = shared_cluster.mount()
     for name in ("unlocked", "closed"):

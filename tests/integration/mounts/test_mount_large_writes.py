@@ -10,7 +10,7 @@ import subprocess
 import sys
 import time
 from collections.abc import Callable
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ThreadPoolExecutor, wait
 from contextlib import ExitStack, suppress
 from pathlib import Path
 
@@ -185,6 +185,34 @@ while True:
             finally:
                 mapper.kill()
     assert (second / "file").stat().st_size == 1
+
+
+@pytest.mark.parametrize("has_temporary_directory", [True, False])
+def test_uncopied_write_from_a_mapping_of_the_same_file_is_atomic(
+    cluster: Cluster, tmp_path: Path, has_temporary_directory: bool
+) -> None:
+    """The write stalls at the mapping, whose page it blocks. So it is repeated from a file."""
+    directory = tmp_path if has_temporary_directory else tmp_path / "missing"
+    first = cluster.mount(command_prefix=["env", f"TMPDIR={directory}"])
+    path = cluster.mount() / "file"
+    path.write_bytes(b"old")
+    data = (random.Random(0).randbytes(MIB + 1) * 257)[:UNCOPIED_SIZE]
+    with (
+        open(first / "file", "a+b", buffering=0) as file,
+        mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_COPY) as mapping,
+        ThreadPoolExecutor() as executor,
+    ):
+        write = executor.submit(os.writev, file.fileno(), [bytes(2 * MIB), mapping, data])
+        sizes = {3}
+        while not wait([write], timeout=0.01).done:
+            sizes.add(path.stat().st_size)
+    if has_temporary_directory:
+        assert sizes <= {3, 3 + write.result()}
+        assert hash(path.read_bytes()) == hash(b"old" + bytes(2 * MIB) + b"old" + data)
+    else:
+        assert path.read_bytes() == b"old"
+        with pytest.raises(OSError, match=os.strerror(errno.EOPNOTSUPP)):
+            write.result()
 
 
 def test_count_of_an_uncopied_write_is_exact_before_an_unreadable_page(

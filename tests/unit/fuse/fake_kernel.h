@@ -88,6 +88,8 @@ class FakeMount final : KernelChannel, MappingScanner, KernelCacheObserver {
   ~FakeMount() override { client_.SetKernelCacheObserver(nullptr); }
 
   PageCache& cache() { return cache_; }
+  // Of the drop for another client's change.
+  void set_drop_delay(Duration delay) { drop_delay_ = delay; }
   FakePages& hidden_pages() { return hidden_pages_; }
   FakePages& visible_pages() { return visible_pages_; }
 
@@ -138,6 +140,11 @@ class FakeMount final : KernelChannel, MappingScanner, KernelCacheObserver {
     CO_ASSIGN_OR_RETURN(const std::string content, co_await ReadFile(client_, file, offset, 1));
     CO_RETURN_IF_ERROR(co_await cache_.PrepareReadReply(inode_));
     co_return content.at(0);
+  }
+  Task<Result<uint64_t>> StatSize() {
+    CO_ASSIGN_OR_RETURN(const pb::Attributes attributes, co_await client_.GetAttributes(inode_));
+    co_await cache_.PrepareSizeReply(inode_, attributes.size());
+    co_return attributes.size();
   }
   Task<Status> WriteByte(FileHandle file, uint64_t offset, char value) {
     CO_ASSIGN_OR_RETURN(const auto change, co_await cache_.BeginChange(file, offset, 1));
@@ -226,7 +233,10 @@ class FakeMount final : KernelChannel, MappingScanner, KernelCacheObserver {
   }
 
   Task<> WaitForPageReads(InodeId /*inode*/) override { co_return; }
-  Task<> DropPages(InodeId inode) override { return cache_.DropOutdatedPages(inode); }
+  Task<> DropPages(InodeId inode) override {
+    if (drop_delay_ > 0s) co_await runtime_.Sleep(drop_delay_);
+    co_await cache_.DropOutdatedPages(inode);
+  }
   Task<> UpdateAttributes(InodeId /*inode*/, KnownAttributesGetter /*getter*/) override {
     co_return;
   }
@@ -236,6 +246,7 @@ class FakeMount final : KernelChannel, MappingScanner, KernelCacheObserver {
   Runtime& runtime_;
   Client& client_;
   InodeId inode_{};
+  Duration drop_delay_{};
   FakePages hidden_pages_{runtime_};
   FakePages visible_pages_{runtime_};
   PageLeaseTable leases_;

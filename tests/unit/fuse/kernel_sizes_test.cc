@@ -77,6 +77,19 @@ TEST_F(KernelSizesTest, ReadOfAnAppendWaitsForAThreadThatHasYetToZeroThePage) {
   });
 }
 
+TEST_F(KernelSizesTest, ThreadOutsideThePidNamespaceZeroesNoAppend) {
+  simulator_.Run([&]() -> Task<> {
+    co_await Truncate(2);
+    tasks_.Spawn(inode_.RunStat(/*thread_id=*/0, /*delay=*/1s));
+    co_await Sleep(100ms);
+    co_await CommitAppend("XYZWV");
+    co_await RaiseSize(7);
+    CO_ASSERT_OK_AND_ASSIGN(const auto buffer, co_await inode_.RunSplice());
+    co_await tasks_.Join();
+    EXPECT_EQ(buffer.ReadContent(), "abXYZWV");
+  });
+}
+
 TEST_F(KernelSizesTest, PageThatIsReadBeforeTheRaiseIsDroppedByIt) {
   simulator_.Run([&]() -> Task<> {
     co_await TruncateBesideStat(/*delay=*/1s);

@@ -74,6 +74,45 @@ TEST_F(PageCacheTest, PageBeyondTheEndFailsAndStoreAfterTheEndIsNoContent) {
   });
 }
 
+TEST_F(PageCacheTest, MappingHasEachAppendBelowTheSizeOfAStat) {
+  simulator.Run([&]() -> Task<> {
+    CO_ASSERT_OK(co_await second.Truncate(inode, 1));
+    CO_ASSERT_OK_AND_ASSIGN(const FileHandle file, co_await first.Open(O_RDONLY));
+    CO_ASSERT_OK_AND_ASSIGN(const FileHandle remote_file, co_await second.Open(O_RDWR));
+    first.set_drop_delay(100ms);
+    // The page is loaded before the append, or at each point during it.
+    for (uint64_t size = 1; size < 100; ++size) {
+      tasks.Spawn([&]() -> Task<> {
+        co_await simulator.driver().Sleep(size * 50us);
+        EXPECT_OK(co_await first.LoadByte(file, 0));
+      });
+      tasks.Spawn(
+          [&]() -> Task<> { EXPECT_OK(co_await second.WriteByte(remote_file, size, 'w')); });
+      while (co_await first.StatSize() == size) co_await simulator.driver().Sleep(20us);
+      EXPECT_EQ(co_await first.LoadByte(file, size), 'w') << "size=" << size;
+      co_await tasks.Join();
+    }
+  });
+}
+
+TEST_F(PageCacheTest, PageReadThatAStatOvertakesIsRepeated) {
+  simulator.Run([&]() -> Task<> {
+    CO_ASSERT_OK(co_await second.Truncate(inode, 1));
+    CO_ASSERT_OK_AND_ASSIGN(const FileHandle file, co_await first.Open(O_RDONLY));
+    CO_ASSERT_OK_AND_ASSIGN(const FileHandle remote_file, co_await second.Open(O_RDWR));
+    first.set_drop_delay(8s);
+    for (const SimulatedProcess* node : cluster.nodes())
+      simulator.network().Block(*node, cluster.GetClientProcess(first_client));
+    tasks.Spawn([&]() -> Task<> { EXPECT_OK(co_await first.LoadByte(file, 0)); });
+    co_await simulator.driver().Sleep(10ms);
+    tasks.Spawn([&]() -> Task<> { EXPECT_OK(co_await second.WriteByte(remote_file, 1, 'w')); });
+    while (co_await first.StatSize() == 1) co_await simulator.driver().Sleep(1ms);
+    simulator.network().Heal();
+    EXPECT_EQ(co_await first.LoadByte(file, 1), 'w');
+    co_await tasks.Join();
+  });
+}
+
 TEST_F(PageCacheTest, CopyIncludesEachStore) {
   simulator.Run([&]() -> Task<> {
     CO_ASSERT_OK_AND_ASSIGN(const FileHandle file, co_await first.Open(O_RDWR));

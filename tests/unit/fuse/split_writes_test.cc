@@ -118,6 +118,15 @@ TEST_F(SplitWritesTest, CallWhoseBufferLoadsSlowlyIsWholeUnlessItsCallerIsKilled
   EXPECT_LT(simulator_.driver().GetTime(), deadline);
 }
 
+TEST_F(SplitWritesTest, CallWhoseBufferListLoadsSlowlyIsWhole) {
+  const std::array<iovec, 2> buffers{{{buffer_, part_size_}, {buffer_, part_size_}}};
+  writer_.call = {.type = kSynchronous,
+                  .number = SYS_writev,
+                  .arguments = {kDescriptor, std::bit_cast<uintptr_t>(&buffers), buffers.size()}};
+  workers_.delay = 1min;
+  EXPECT_EQ(PrepareWrite(0), 2 * part_size_);
+}
+
 TEST_F(SplitWritesTest, StalledBuffersDoNotKeepTheCopyMemoryFromAnotherCall) {
   BeginCall(256 * kMiB);
   workers_.delay = 24h;
