@@ -49,13 +49,16 @@ def check_sanitizer_reports(report_directory: Path) -> None:
 
 
 @pytest.fixture(scope="session")
-def sanitizer_report_directory(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Path]:
-    directory = tmp_path_factory.mktemp("sanitizer-reports")
+def sanitizer_report_directory() -> Iterator[Path]:
+    # A sanitized program exits at once if its user cannot reach this directory.
+    directory = Path(tempfile.mkdtemp(prefix="epochfs-sanitizer-reports-"))
+    directory.chmod(0o1777)
     options = f"log_path={directory}/report:handle_sigbus=0"  # Tests of mappings expect SIGBUS.
     for name in ("ASAN_OPTIONS", "TSAN_OPTIONS", "UBSAN_OPTIONS"):
         os.environ[name] = f"{os.environ.get(name, '')}:{options}"
     yield directory
     check_sanitizer_reports(directory)
+    directory.rmdir()
 
 
 @pytest.fixture(autouse=True)

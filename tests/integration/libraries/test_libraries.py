@@ -22,6 +22,7 @@ from epochfs import Client, Feed, _library
 from epochfs.fsspec_adapter import EpochFileSystem
 from harness import BUILD_DIRECTORY, Cluster
 from harness.program import REPOSITORY_DIRECTORY
+from harness.sanitizers import read_sanitizers
 
 
 @pytest.fixture
@@ -33,8 +34,7 @@ def client(shared_cluster: Cluster) -> Iterator[Client]:
 def build_c_program(source_path: str, output_directory: Path) -> Path:
     program = output_directory / "program"
     library_directory = BUILD_DIRECTORY / "lib"
-    cache = (BUILD_DIRECTORY / "CMakeCache.txt").read_text()
-    sanitizers = cache.partition("EPOCHFS_SANITIZERS:STRING=")[2].partition("\n")[0]
+    sanitizers = read_sanitizers()
     sanitizer_flags = [f"-fsanitize={sanitizers}", "-fsanitize-link-c++-runtime", "-lstdc++"]
     subprocess.run(
         ["clang-19", "-std=c11", "-Wall", "-Wextra", "-Werror", "-Iinclude", source_path]

@@ -20,6 +20,7 @@ from epochfs.fsspec_adapter import EpochFileSystem
 from harness import BUILD_DIRECTORY, Cluster, wait_until
 from harness.delayed_replies import wait_until_stopped
 from harness.program import REPOSITORY_DIRECTORY
+from harness.sanitizers import require_threads_after_fork
 from libraries.test_libraries import build_c_program, run_c_program
 
 LATE_CALL_PROGRAM = """
@@ -155,8 +156,7 @@ def test_library_imports_no_openssl_function_with_process_wide_state() -> None:
 
 
 def test_forked_child_inherits_no_held_lock(cluster: Cluster, tmp_path: Path) -> None:
-    if "SANITIZERS:STRING=thread" in (BUILD_DIRECTORY / "CMakeCache.txt").read_text():
-        pytest.skip("ThreadSanitizer starts no thread after a multi-threaded fork")
+    require_threads_after_fork()
     cluster.stop_all()
     program = build_c_program("tests/integration/libraries/fork_during_logging.c", tmp_path)
     environment = os.environ | {"EPOCHFS_LOG_LEVEL": "debug"}

@@ -255,7 +255,8 @@ def test_different_aio_appends_with_equal_prefixes_are_refused_without_an_effect
     mounted_directories: Directories, sizes: tuple[int, ...], expected_size: int
 ) -> None:
     first, second = mounted_directories
-    transfers = [(bytearray(size) + b"x", 0) for size in sizes]
+    # A sanitizer's allocator aligns large buffers to pages, and 1 MiB would then fit one request.
+    transfers = [(memoryview(bytearray(1 + size) + b"x")[1:], 0) for size in sizes]
     with open(first / "file", "wb") as file:
         with pytest.raises(OSError, match=os.strerror(errno.EOPNOTSUPP)):
             run_aio_batch(IOCB_CMD_PWRITE, file.fileno(), transfers, os.RWF_APPEND)

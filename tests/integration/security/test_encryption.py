@@ -15,6 +15,7 @@ from epochfs import Client
 from harness import Cluster, wait_until
 from harness.program import REPOSITORY_DIRECTORY
 from harness.proxy import Proxy
+from harness.sanitizers import require_threads_after_fork
 from security.test_altered_traffic import (
     ENCRYPTION_SETTING,
     HEADER_SIZE,
@@ -117,6 +118,7 @@ def test_traffic_shows_names_content_and_checksums_only_without_encryption(
 
 
 def test_forked_children_share_no_key_or_nonce(unstarted_cluster: Cluster) -> None:
+    require_threads_after_fork()
     cluster = unstarted_cluster
     with run_behind_proxies(cluster, is_encrypted=True) as proxy:
         command = [sys.executable, "-c", FORKING_PROGRAM, str(cluster.config_path)]
