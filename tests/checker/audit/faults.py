@@ -1,6 +1,7 @@
 """Random faults of nodes, disks, links and one mount, on a cluster of one or two releases."""
 
 import json
+import os
 import random
 import shutil
 import subprocess
@@ -24,6 +25,7 @@ from harness import EPOCHFS, Cluster, Mount, wait_until
 from harness.program import make_command
 
 STABLE_MOUNT_GROUP_IDS = range(MOUNT_GROUP_ID - 3, MOUNT_GROUP_ID)
+CORRUPTION_INTERVAL = 200_003
 MAP_DELIVERY_S = 2  # A client may see a full flag for that long after it is cleared.
 
 # A kind of fault, and the role of the node that gets it.
@@ -61,6 +63,7 @@ class FaultInjector:
                 ),
                 group=self._group_ids[name],
                 stdout=subprocess.DEVNULL,
+                stderr=None if check else subprocess.DEVNULL,
             )
             for name in names
         ]
@@ -197,6 +200,10 @@ class FaultInjector:
             case ["add_shard"]:
                 cluster.run("shard", "add")
                 return nullcontext()
+            case ["corrupt_disk"]:
+                return self._corrupt_disk(name)
+            case ["declare_lost"]:
+                return self._declare_node_lost(name)
             case ["drain"]:
                 return self._drain_node(name)
             case ["pause"]:
@@ -274,6 +281,34 @@ class FaultInjector:
         self.replace_disk(name, source_directory)
         self.start_nodes(name, check=False)
         yield
+        self._restart_with_empty_disk(name)
+
+    @contextmanager
+    def _corrupt_disk(self, name: str) -> Iterator[None]:
+        """Damage the running node's records. An empty disk then removes the undetected damage."""
+        with self._pause_node(name):
+            for path in (self.nodes[name].data_directory / "containers").iterdir():
+                with open(path, "r+b") as container:
+                    for offset in range(0, path.stat().st_size, CORRUPTION_INTERVAL):
+                        os.pwrite(container.fileno(), b"?", offset)
+        yield
+        self._restart_with_empty_disk(name)
+
+    @contextmanager
+    def _declare_node_lost(self, name: str) -> Iterator[None]:
+        self.cluster.kill_nodes(name)
+        wait_until(
+            lambda: self.cluster.run("node", "lost", name, check=False).returncode == 0,
+            f"`node lost` accepts {name}",
+        )
+        yield
+        self._restart_with_empty_disk(name)
+        wait_until(
+            lambda: self.cluster.run("node", "add", name, check=False).returncode == 0,
+            f"`node add` accepts {name}",
+        )
+
+    def _restart_with_empty_disk(self, name: str) -> None:
         self.stop_nodes(name)
         self.replace_disk(name, None)
         self.start_nodes(name)

@@ -15,6 +15,7 @@ from collections.abc import Callable, Iterator, Sequence
 from contextlib import closing, contextmanager
 from functools import partial
 from pathlib import Path
+from unittest.mock import patch
 
 import pytest
 
@@ -23,6 +24,7 @@ from checker.audit.events import read_events
 from checker.audit.faults import FaultInjector, FaultType
 from checker.audit.tree_model import SCRATCH_DIRECTORY
 from checker.audit.workers import KEPT_SNAPSHOT_COUNT, TREES_DIRECTORY, Workload, run_processes
+from checker.file_workload import VARIANTS_BY_KIND
 from checker.scenario import check_promises, enable_audit_trace
 from harness import EPOCHFS, Cluster, Mount, fetch_url, wait_until
 from harness.program import PREVIOUS_EPOCHFS
@@ -57,9 +59,12 @@ DISK_FAULTS: list[FaultType] = [
     *itertools.product(
         ("old_disk", "foreign_disk", "cloned_disk", "erase"), ("storage", "metadata")
     ),
-    *itertools.product(("old_disk", "cloned_disk"), ("storage", "map")),
+    ("old_disk", "map"),
+    ("cloned_disk", "map"),
     ("old_disk", "etcd"),
-    ("foreign_disk", "storage"),
+    ("cloned_disk", "storage"),
+    ("declare_lost", "storage"),
+    ("corrupt_disk", "storage"),
 ]
 
 
@@ -76,6 +81,8 @@ def start_cluster(cluster: Cluster, program: Path) -> FaultInjector:
     cluster.run("cluster", "up", cluster.directory, *options, program=program)
     injector = FaultInjector(cluster, get_record_path(cluster), SEED, program)
     add_setting(cluster, "directory_split_entries = 12")
+    # Most outages then move replicas, and the longest ones also fragments.
+    add_setting(cluster, "repair_delay_seconds = 1")
     injector.stop_nodes(*injector.nodes)
     injector.start_nodes(*injector.nodes)
     injector.wait_until_healthy()
@@ -244,7 +251,13 @@ def test_upgrade_under_faults(cluster: Cluster) -> None:
         injector, "mixed", [PREVIOUS_EPOCHFS, PREVIOUS_EPOCHFS, EPOCHFS]
     )
     names = generator.sample(list(injector.nodes), len(injector.nodes))
-    with run_workers(workload, mounts, list_tree_workers(workload, ACTIVE_TREE_COUNT)):
+    workers = list_tree_workers(workload, ACTIVE_TREE_COUNT)
+    # A mount of 0.2.0 can misplace an AIO append; see "The end of an overwrite" in the journal's
+    # posix-exceptions.md. The next phase has those appends.
+    append_variants = [variant for variant in VARIANTS_BY_KIND["append"] if variant != "aio"]
+    with patch.dict(VARIANTS_BY_KIND, append=append_variants), run_workers(
+        workload, mounts, workers
+    ):
         for index, mount_fault in enumerate([None, *MOUNT_FAULTS]):
             batch = names[index::5]
             injector.run_round(
@@ -352,6 +365,12 @@ def test_old_foreign_cloned_and_empty_disks(cluster: Cluster) -> None:
     def make_spare_disks(kind: str, next_disks: Path | None) -> None:
         """Write other data under the same ids, save the disks, and restart with `next_disks`."""
         write_first_data(injector, kind, cluster.directory / f"{kind}.jsonl")
+        # A later epoch, boot count and journal make a disk look like the survivor of a rollback.
+        cluster.run(
+            "bench", "--clients", 4, "--seconds", 5, "--rate", 100, "--epochs-per-minute", 6000
+        )
+        injector.crash_all_nodes()
+        print(f"{kind} has epoch={cluster.get_status()['epoch']}")
         injector.stop_nodes(*injector.nodes)
         injector.spare_disks[kind] = cluster.directory / kind
         injector.copy_disks(injector.spare_disks[kind])
