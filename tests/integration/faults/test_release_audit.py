@@ -1,7 +1,7 @@
 """Snapshots, coding, clones and an upgrade from the previous release, together under faults.
 
-Run it with `scripts/check-promises.sh -n 2 -k test_release_audit`. EPOCHFS_AUDIT_SEED selects
-other calls and faults. `python3 -m checker.audit FILE` checks a saved `events.jsonl` again.
+Run it with `scripts/check-promises.sh -n 3 -k test_release_audit`. EPOCHFS_AUDIT_SEED selects
+other calls and faults. docs/fault-tests.md describes the checks.
 """
 
 import itertools
@@ -164,6 +164,7 @@ def run_rounds(injector: FaultInjector, fault_types: Sequence[FaultType]) -> Non
     shuffled_types = injector.random.sample(fault_types, len(fault_types))
     mount_faults = itertools.cycle(injector.random.sample([*MOUNT_FAULTS, None], 5))
     for index in range(0, len(shuffled_types), 2):
+        time.sleep(3)  # Lets snapshots and coding resume, so that the next faults interrupt them.
         injector.run_round(shuffled_types[index:index + 2], next(mount_faults))
 
 
@@ -297,10 +298,6 @@ def run_audit(injector: FaultInjector, fault_types: Sequence[FaultType]) -> None
     finish_audit(injector, workload)
 
 
-def test_partitions(cluster: Cluster) -> None:
-    run_audit(start_cluster(cluster, EPOCHFS), LINK_FAULTS)
-
-
 def test_short_faults_during_snapshot_creations(cluster: Cluster) -> None:
     injector = start_cluster(cluster, EPOCHFS)
     workload, _ = prepare_workload(injector)
@@ -325,6 +322,10 @@ def test_short_faults_during_snapshot_creations(cluster: Cluster) -> None:
     with run_processes(readers, workload.stopped):
         pass
     finish_audit(injector, workload)
+
+
+def test_partitions(cluster: Cluster) -> None:
+    run_audit(start_cluster(cluster, EPOCHFS), LINK_FAULTS)
 
 
 def has_relayed_data(cluster: Cluster) -> bool:
