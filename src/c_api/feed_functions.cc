@@ -35,9 +35,7 @@ int epochfs_feed_connect(const char* config_path, epochfs_feed** feed) {
   auto handle = std::make_unique<epochfs_feed>();
   const Status status = handle->executor.Run([&]() -> Task<Status> {
     auto pool = std::make_unique<ConnectionPool>(handle->executor.runtime(), access->keyring);
-    CO_ASSIGN_OR_RETURN(handle->core,
-                        co_await FeedClient::Connect(*pool, access->map_addresses,
-                                                     /*retry_timeout=*/Duration::max()));
+    CO_ASSIGN_OR_RETURN(handle->core, co_await FeedClient::Connect(*pool, access->map_addresses));
     handle->pool = std::move(pool);
     handle->shard_count = handle->core->shard_count();
     co_return {};

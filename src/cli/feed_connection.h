@@ -15,9 +15,7 @@ Task<Status> RunWithFeedClient(SystemRuntime& runtime, const Arguments& argument
   if constexpr (requires { arguments.GetRole(); }) role = arguments.GetRole();
   CO_ASSIGN_OR_RETURN(const ClusterAccess access, LoadClusterAccess(arguments.config_path, role));
   ConnectionPool pool(runtime, access.keyring);
-  CO_ASSIGN_OR_RETURN(
-      const auto client,
-      co_await FeedClient::Connect(pool, access.map_addresses, /*retry_timeout=*/Duration::max()));
+  CO_ASSIGN_OR_RETURN(const auto client, co_await FeedClient::Connect(pool, access.map_addresses));
   Status status = co_await kHandler(runtime, *client, arguments);
   std::ignore = co_await client->Close();
   co_return status;

@@ -20,9 +20,8 @@ pb::FeedConsumerRequest MakeConsumerRequest(std::string name) {
 }  // namespace
 
 FeedClient::FeedClient(ConnectionPool& pool, std::unique_ptr<MapServiceClient> map_service,
-                       Registration registration, Duration retry_timeout)
+                       Registration registration)
     : map_service_(std::move(map_service)),
-      retry_timeout_(retry_timeout),
       rpc_(pool, std::move(registration.identity)),
       map_follower_(rpc_, {.source = MapSource::kRelays,
                            .source_addresses = std::move(registration.relay_addresses),
@@ -30,21 +29,19 @@ FeedClient::FeedClient(ConnectionPool& pool, std::unique_ptr<MapServiceClient> m
       storage_(rpc_, map_follower_) {}
 
 Task<Result<std::unique_ptr<FeedClient>>> FeedClient::Connect(ConnectionPool& pool,
-                                                              std::vector<Address> map_addresses,
-                                                              Duration retry_timeout) {
+                                                              std::vector<Address> map_addresses) {
   auto map_service = std::make_unique<MapServiceClient>(pool, std::move(map_addresses));
   CO_ASSIGN_OR_RETURN(Registration registration, co_await map_service->RegisterInstance());
   const Epoch epoch = registration.epoch;
   std::unique_ptr<FeedClient> client(
-      new FeedClient(pool, std::move(map_service), std::move(registration), retry_timeout));
-  CO_RETURN_IF_ERROR(co_await client->map_follower_.WaitForEpoch(epoch, retry_timeout));
+      new FeedClient(pool, std::move(map_service), std::move(registration)));
+  co_await client->map_follower_.WaitForEpoch(epoch);
   co_return client;
 }
 
 template <typename Request, typename Response>
 Task<Result<Response>> FeedClient::Call(const Method<Request, Response>& method, Request request,
                                         ShardCallOptions options) {
-  options.timeout = retry_timeout_;
   co_return co_await CallShard(rpc_, map_follower_, ShardId{request.shard_id()}, method, request,
                                options);
 }

@@ -22,16 +22,12 @@ struct AcknowledgeOptions {
 };
 
 // One instance's access to the change feed of every shard. Read records with FeedConsumer.
-// Each call retries through reconnects and failovers; after `retry_timeout` it fails with
-// a transient error (IsTransientError) and may be repeated.
+// Each call retries through reconnects and failovers, without a timeout.
 class FeedClient {
  public:
-  static constexpr Duration kDefaultRetryTimeout = 60s;
-
   // `pool` has Role::kConsumer or Role::kAdmin, and must outlive the client.
-  static Task<Result<std::unique_ptr<FeedClient>>> Connect(
-      ConnectionPool& pool, std::vector<Address> map_addresses,
-      Duration retry_timeout = kDefaultRetryTimeout);
+  static Task<Result<std::unique_ptr<FeedClient>>> Connect(ConnectionPool& pool,
+                                                           std::vector<Address> map_addresses);
   // Releases the leases and ends the instance. Without this call, both expire later.
   // No other call may be in progress or follow.
   Task<Status> Close();
@@ -69,7 +65,7 @@ class FeedClient {
   friend class FeedConsumer;
 
   FeedClient(ConnectionPool& pool, std::unique_ptr<MapServiceClient> map_service,
-             Registration registration, Duration retry_timeout);
+             Registration registration);
 
   pb::AcknowledgeFeedRequest MakeAcknowledgeRequest(const std::string& name,
                                                     ShardId shard_id) const;
@@ -85,7 +81,6 @@ class FeedClient {
                                                      Request request);
 
   std::unique_ptr<MapServiceClient> map_service_;
-  Duration retry_timeout_;
   RpcClient rpc_;
   MapFollower map_follower_;
   StorageClient storage_;

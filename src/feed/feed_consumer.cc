@@ -53,35 +53,28 @@ Task<Result<Bytes>> FeedConsumer::FetchRecords(Duration max_wait) {
 }
 
 Task<Status> FeedConsumer::FetchBlocks(const pb::ReadFeedResponse& response) {
-  CO_RETURN_IF_ERROR(co_await client_.map_follower_.WaitForEpoch(Epoch{response.barrier_epoch()},
-                                                                 client_.retry_timeout_));
+  co_await client_.map_follower_.WaitForEpoch(Epoch{response.barrier_epoch()});
   std::vector<Task<Result<Bytes>>> reads;
   for (const pb::FeedBlock& block : response.blocks()) {
     reads.push_back(ReadFeedBlock(client_.storage_, block));
   }
-  auto results = co_await client_.rpc_.runtime().RunWithTimeout(WaitForAll(std::move(reads)),
-                                                                client_.retry_timeout_);
-  if (!results) {
-    co_return MakeError(ErrorCode::kUnavailable,
-                        "the storage nodes that archive record={} of shard={} are unavailable",
-                        next_record_, shard_id_);
-  }
+  std::vector<Result<Bytes>> results = co_await WaitForAll(std::move(reads));
   const auto missing_count =
       std::ranges::find_if_not(
-          *results,
+          results,
           [](const Result<Bytes>& result) { return HasErrorCode(result, ErrorCode::kNotFound); }) -
-      results->begin();
+      results.begin();
   if (missing_count > 0) {
     co_return MakeError(ErrorCode::kOutOfRange,
                         "record={0} of shard={1} is not retained: {2}; to skip lost records: "
                         "`epochfs feed ack {3} --shard {1} --through {4}`",
-                        next_record_, shard_id_, results->front().error().message, name_,
+                        next_record_, shard_id_, results.front().error().message, name_,
                         response.blocks(static_cast<int>(missing_count) - 1).last_record());
   }
   // The blocks before a lost one are delivered first.
-  if (!results->empty()) CO_RETURN_IF_ERROR(results->front());
-  for (int index = 0; index < response.blocks_size() && (*results)[index]; ++index) {
-    fetched_blocks_.emplace_back(response.blocks(index), *std::move((*results)[index]));
+  if (!results.empty()) CO_RETURN_IF_ERROR(results.front());
+  for (int index = 0; index < response.blocks_size() && results[index]; ++index) {
+    fetched_blocks_.emplace_back(response.blocks(index), *std::move(results[index]));
   }
   co_return Status{};
 }

@@ -43,8 +43,8 @@ class FeedConsumer {
 
   // Returns the next records, or none if none is committed within `max_wait` (at most
   // kMaxFeedWait). One call at a time. A failed or cancelled call consumes nothing.
-  // Fails with kNotFound for an unknown consumer, kOutOfRange if the next record is not retained,
-  // or a transient error after the client's retry timeout.
+  // Fails with kNotFound for an unknown consumer, or kOutOfRange if the next record is not
+  // retained.
   Task<Result<FeedBatch>> ReadBatch(Duration max_wait = kMaxFeedWait);
 
   // Acknowledges every record that ReadBatch has returned. It may overlap a ReadBatch. Each call

@@ -12,9 +12,10 @@ from typing import Any
 
 import pytest
 
+from checker.faults import has_problem
 from epochfs import Client, Feed
 from epochfs._library import Handle
-from harness import Cluster
+from harness import Cluster, wait_until
 from harness.program import REPOSITORY_DIRECTORY
 from mounts.test_mount_eviction import get_errno
 
@@ -186,7 +187,8 @@ def test_idle_reader_holds_an_added_shard_until_it_is_closed(unstarted_cluster: 
         second_feed.acknowledge_records("reading", 1, 0)
 
 
-def test_library_calls_wait_through_a_long_outage(cluster: Cluster) -> None:
+def test_library_calls_wait_through_an_outage(cluster: Cluster) -> None:
+    """FeedServiceTest.CallsWaitThroughALongOutage has an outage of minutes."""
     with ThreadPoolExecutor() as executor, Feed(cluster.config_path) as feed:
         feed.register_consumer("waiting")
         records = add_records(cluster, "waiting")
@@ -195,22 +197,21 @@ def test_library_calls_wait_through_a_long_outage(cluster: Cluster) -> None:
         try:
             acknowledgement = executor.submit(feed.acknowledge_records, "waiting", 0, 0)
             read = executor.submit(feed.open_reader("waiting").read_batch, timeout=300)
-            time.sleep(63)  # Longer than FeedClient::kDefaultRetryTimeout.
+            wait_until(lambda: has_problem(cluster, "metadata_server_down"), "a server is down")
         finally:
             cluster.start_nodes(*names)
         acknowledgement.result()
         assert list(read.result() or []) == records
 
 
-@pytest.mark.long_scenario
-def test_feed_command_waits_through_a_long_outage(cluster: Cluster) -> None:
+def test_feed_command_waits_through_an_outage(cluster: Cluster) -> None:
     cluster.run("feed", "register", "waiting")
     add_records(cluster, "waiting")
     names = cluster.list_node_names("metadata")
     cluster.kill_nodes(*names)
     try:
         command = cluster.spawn("feed", "ack", "waiting", "--shard", "0", "--through", "1")
-        time.sleep(70)
+        wait_until(lambda: has_problem(cluster, "metadata_server_down"), "a server is down")
     finally:
         cluster.start_nodes(*names)
     assert command.wait(timeout=120) == 0

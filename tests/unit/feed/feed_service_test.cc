@@ -326,6 +326,32 @@ TEST_F(FeedServiceTest, SurvivesErasureOfEveryMetadataServer) {
   ExpectRead("indexer", /*start_record=*/0, 78, 70000);
 }
 
+TEST_F(FeedServiceTest, CallsWaitThroughALongOutage) {
+  ASSERT_OK(Register("indexer"));
+  ASSERT_OK(Produce(10));
+  for (SimulatedProcess* server : cluster.metadata_servers()) server->Crash();
+  simulator.Run([&]() -> Task<> {
+    const auto acknowledge = [&]() -> Task<> {
+      EXPECT_OK(co_await client->Acknowledge("indexer", kShard, 0, {.is_transient = true}));
+    };
+    const auto connect_and_acknowledge = [&]() -> Task<> {
+      CO_ASSERT_OK_AND_ASSIGN(const auto command,
+                              co_await FeedClient::Connect(pool, cluster.addresses()));
+      EXPECT_OK(co_await command->Acknowledge("indexer", kShard, 0, {.is_transient = true}));
+    };
+    FeedConsumer consumer(*client, "indexer", kShard, /*start_record=*/0);
+    uint64_t next_record = 1;
+    TaskScope calls;
+    calls.Spawn(connect_and_acknowledge());
+    calls.Spawn(acknowledge());
+    calls.Spawn(ExpectRecords(consumer, next_record, /*last_record=*/10));
+    co_await simulator.driver().Sleep(5min);
+    for (SimulatedProcess* server : cluster.metadata_servers()) server->Restart();
+    co_await calls.Join();
+    EXPECT_EQ(next_record, 11U);
+  });
+}
+
 TEST(FeedFaultTest, CrashAtEachArchiveStepLosesNoRecordAndNoSpace) {
   for (const char* trace_point : {"feed.run_written", "feed.run_indexed"}) {
     SCOPED_TRACE(trace_point);
