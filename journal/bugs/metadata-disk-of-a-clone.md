@@ -16,6 +16,6 @@ Rejected: comparing the last batch's bytes fails once that batch is trimmed or c
 **Limits.** A clone of running machines, with their memory, continues the same takeover. A clone's replica beyond the journal's end
 still makes its server exit at a takeover, because it cannot be told from the only copy of lost batches.
 
-**Tests.** `test_metadata_disk_of_a_clone_serves_no_names` and `JournalRollbackTest.OnlyAReplicaWithDivergentBatchesIsReplaced`.
+**Tests.** `ClonedDiskTest.MetadataServerServesNoNamesOfAClone` and `JournalRollbackTest.OnlyAReplicaWithDivergentBatchesIsReplaced`.
 
 **Cost.** About 20 bytes in the manifest for each takeover since the last checkpoint.

@@ -4,7 +4,6 @@ import shutil
 import tarfile
 import threading
 import time
-from collections import Counter
 from collections.abc import Iterator
 from contextlib import closing, contextmanager
 from pathlib import Path
@@ -494,40 +493,6 @@ def test_node_at_the_address_of_a_dead_node_is_not_taken_for_it(cluster: Cluster
 
     # Each request probes the address. A probe may time out, which proves nothing.
     assert any(is_reported_down() for _ in range(10))
-
-
-def test_metadata_disk_of_a_clone_serves_no_names(unstarted_cluster: Cluster) -> None:
-    cluster = unstarted_cluster
-
-    def create_directories(prefix: str) -> None:
-        cluster.start_all()
-        with Client(cluster.config_path) as client:
-            for index in range(300):
-                client.mkdir(f"/{prefix}-{index}")
-        time.sleep(33)  # Only the periodic checkpoint makes the replica durable.
-
-    cluster.start_all(*MINIMAL_CLUSTER_OPTIONS)
-    cluster.stop_all()
-    node_directory = cluster.directory / "nodes"
-    base_directory = shutil.copytree(node_directory, cluster.directory / "base-nodes")
-    create_directories("clone")
-    cluster.stop_all()
-    clone_directory = node_directory.rename(cluster.directory / "clone-nodes")
-    base_directory.rename(node_directory)
-    create_directories("local")
-    for size in range(10, 20):  # Passes the clone's epoch and journal offset.
-        cluster.run("pool", "set-quota", "data", f"{size}GiB")
-        with Client(cluster.config_path) as client:
-            for index in range(20):
-                client.mkdir(f"/new-{size}-{index}")
-    cluster.kill_nodes("metadata-0")
-    cluster.erase_nodes("metadata-0")
-    shutil.copytree(clone_directory / "metadata-0", node_directory / "metadata-0")
-    cluster.start_nodes("metadata-0")
-    cluster.run("status", "--wait")
-    with Client(cluster.config_path) as client:
-        prefixes = Counter(name.partition("-")[0] for name in client.listdir("/"))
-    assert prefixes == {"local": 300, "new": 200}
 
 
 def test_own_replica_is_salvaged_after_a_restore_without_its_takeover(

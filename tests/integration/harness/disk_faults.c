@@ -23,9 +23,10 @@
 struct DiskFault {
   int64_t read_delay_ms, write_delay_ms, max_jitter_ms, bytes_per_s;
   int64_t is_hung, fails_reads, fails_writes, fails_syncs, is_full, blocks_aio_submissions;
+  int64_t hangs_header_reads;
 };
 
-enum { kHangPollIntervalUs = 10000, kMaxSyscallArgumentCount = 6 };
+enum { kHangPollIntervalUs = 10000, kMaxSyscallArgumentCount = 6, kBlockSize = 4096 };
 
 static const struct DiskFault kNoFault;
 static const volatile struct DiskFault* fault = &kNoFault;
@@ -65,7 +66,8 @@ static bool InjectFault(int64_t delay_ms, size_t size, const volatile int64_t* s
   return false;
 }
 
-static bool InjectReadFault(size_t size) {
+static bool InjectReadFault(size_t size, off64_t offset) {
+  while (fault->hangs_header_reads && offset == 0 && size == kBlockSize) usleep(kHangPollIntervalUs);
   return InjectFault(fault->read_delay_ms, size, &fault->fails_reads);
 }
 
@@ -93,9 +95,9 @@ static bool InjectVectorWriteFault(const struct iovec* vectors, int vector_count
   }
 
 INTERCEPT(ssize_t, pread, (int descriptor, void* buffer, size_t size, off_t offset),
-          (descriptor, buffer, size, offset), InjectReadFault(size))
+          (descriptor, buffer, size, offset), InjectReadFault(size, offset))
 INTERCEPT(ssize_t, pread64, (int descriptor, void* buffer, size_t size, off64_t offset),
-          (descriptor, buffer, size, offset), InjectReadFault(size))
+          (descriptor, buffer, size, offset), InjectReadFault(size, offset))
 INTERCEPT(ssize_t, pwrite, (int descriptor, const void* buffer, size_t size, off_t offset),
           (descriptor, buffer, size, offset), InjectWriteFault(size))
 INTERCEPT(ssize_t, pwritev2,

@@ -24,6 +24,7 @@ class DiskFault:
     fails_syncs: bool = False
     is_full: bool = False  # A failed call returns ENOSPC instead.
     blocks_aio_submissions: bool = False  # That stops the node's event loop.
+    hangs_header_reads: bool = False  # Like is_hung, but only for a read of a file's first 4 KiB.
 
 
 class DiskFaultInjector:

@@ -1,7 +1,6 @@
 """`epochfs status` and the map react to disks that hang or are slow while their nodes run."""
 
 import json
-import time
 from pathlib import Path
 
 import pytest
@@ -64,11 +63,14 @@ def test_hung_disk_of_an_idle_node_is_reported(
 ) -> None:
     mount = cluster.mount()
     (mount / "file").write_text("content")
-    _, name = max((node["used_bytes"], node["name"]) for node in cluster.get_status()["nodes"])
+    _, name = max(
+        (len(list(node.data_directory.glob("containers/*"))), node.name)
+        for node in cluster.list_nodes("storage")
+    )
     mount.unmount()
     cluster.kill_nodes(*cluster.list_node_names("metadata"))
-    time.sleep(50)  # The node's last own write is the index checkpoint, after about 40 s.
-    disk_faults.set_fault(name, DiskFault(is_hung=True))
+    # Only the periodic check hangs. Compaction and the index checkpoint use the disk for 40 s more.
+    disk_faults.set_fault(name, DiskFault(hangs_header_reads=True))
     try:
         wait_until(lambda: "disk_hung" in list_problem_codes(cluster), "status reports disk_hung")
     finally:

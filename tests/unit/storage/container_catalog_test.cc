@@ -120,6 +120,15 @@ TEST_F(ContainerCatalogTest, RestoresADamagedHeaderBeforeARebuildNeedsIt) {
   ExpectSegments(1, kContainerCount);
 }
 
+// These reads also expose the hung disk of an idle node.
+TEST_F(ContainerCatalogTest, IdleNodeKeepsReadingItsContainers) {
+  simulator().RunFor(5min);
+  ASSERT_FALSE(store().damage().is_scrub_needed);
+  disk().SetFaults({.read_error_probability = 1});
+  simulator().RunFor(2 * ContainerChecker::kInterval);
+  EXPECT_TRUE(store().damage().is_scrub_needed);
+}
+
 TEST_F(ContainerCatalogTest, IntactContainersNeedNoScrub) {
   simulator().RunFor(static_cast<int>(kContainerCount + 1) * ContainerChecker::kInterval);
   EXPECT_FALSE(store().damage().is_scrub_needed);
