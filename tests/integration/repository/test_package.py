@@ -51,13 +51,21 @@ def find_library_directory(prefix: Path) -> Path:
 
 
 def test_packaged_program_runs_the_main_job(prefix: Path, unstarted_cluster: Cluster) -> None:
-    program = prefix / "bin" / "epochfs"
-    run_command(program, "cluster", "up", unstarted_cluster.directory)
-    options = "--seconds 2 --rate 200 --json".split()
-    output = run_command(program, "bench", "--config", unstarted_cluster.config_path, *options)
-    report = json.loads(output)
-    assert report["files_per_s"] > 0
-    assert report["error_count"] == report["verify_failure_count"] == 0
+    cluster, program = unstarted_cluster, prefix / "bin" / "epochfs"
+    run_command(program, "cluster", "up", cluster.directory)
+    mount_paths = ",".join(str(cluster.mount(program=program).path) for _ in range(2))
+    command = (program, "bench", "--config", cluster.config_path, "--seconds", 2, "--rate", 200)
+    for client_options in ((), ("--mounts", mount_paths)):
+        report = json.loads(run_command(*command, *client_options, "--json"))
+        assert report["files_per_s"] > 0
+        assert report["error_count"] == report["verify_failure_count"] == 0
+        assert len(report["consumers"]) == 3
+
+
+def test_packaged_binaries_load_no_library_from_the_checkout(prefix: Path) -> None:
+    for path in (prefix / "bin/epochfs", find_library_directory(prefix) / "libepochfs.so.0"):
+        output = run_command("ldd", path)
+        assert str(REPOSITORY_DIRECTORY) not in output and "not found" not in output
 
 
 def test_c_example_builds_with_pkg_config_and_cmake(
