@@ -173,7 +173,7 @@ def test_members_move_with_their_data(cluster: Cluster, second_name: str) -> Non
     assert_two_members_can_fail(cluster, "etcd-3", "etcd-4")
 
 
-@pytest.mark.xfail(reason="a new peer URL needs a quorum", raises=AssertionError, strict=True)
+@pytest.mark.xfail(reason="a new peer URL needs a quorum", raises=AssertionError)
 def test_all_members_move_with_their_data(cluster: Cluster) -> None:
     cluster.stop_all()
     change_ports(cluster, *cluster.list_node_names("etcd"))

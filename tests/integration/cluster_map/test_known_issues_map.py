@@ -21,7 +21,7 @@ from security.test_keys import create_admin_key_for_server, get_key_states
 from stored_cluster import CLUSTER_OPTIONS, ETCD_KEY_RANGE, call_etcd
 
 
-@pytest.mark.xfail(reason="it needs `map restore`", raises=AssertionError, strict=True)
+@pytest.mark.xfail(reason="it needs `map restore`", raises=AssertionError)
 def test_map_service_recovers_from_a_rollback_of_etcd(unstarted_cluster: Cluster) -> None:
     """Two old etcd disks and a late member have this effect, after a wait of 60 s."""
     cluster = unstarted_cluster
@@ -37,6 +37,7 @@ def test_map_service_recovers_from_a_rollback_of_etcd(unstarted_cluster: Cluster
     assert not has_problem(cluster, "etcd_state_lost")
 
 
+# Not strict: on a loaded machine, the command can also fail by a timeout.
 @pytest.mark.xfail(reason="no server can tell it", raises=AssertionError, strict=False)
 def test_isolated_server_refuses_a_revoked_key(cluster: Cluster) -> None:
     config_path = create_admin_key_for_server(cluster, "host", "storage-1")
@@ -51,26 +52,26 @@ def test_isolated_server_refuses_a_revoked_key(cluster: Cluster) -> None:
     assert cluster.run(*command, check=False).returncode != 0
 
 
-@pytest.mark.xfail(reason="nodes know only the old addresses", raises=AssertionError, strict=False)
+@pytest.mark.xfail(reason="nodes know only the old addresses", raises=pytest.fail.Exception)
 def test_nodes_find_map_servers_that_have_all_moved(cluster: Cluster) -> None:
     names = cluster.list_node_names("map")
     cluster.kill_nodes(*names)
     change_ports(cluster, *names)
     cluster.start_nodes(*names)
-    with suppress(TimeoutError):
-        wait_until(lambda: has_problem(cluster, "node_down"), "a node is down", timeout_s=120)
-    assert not has_problem(cluster, "node_down")
+    with pytest.raises(TimeoutError):
+        wait_until(lambda: has_problem(cluster, "node_down"), "a node is down")
 
 
-@pytest.mark.xfail(reason="no running server knows the nodes", raises=AssertionError, strict=False)
+@pytest.mark.xfail(reason="no running server knows the nodes", raises=pytest.fail.Exception)
 def test_restore_refuses_a_copy_that_omits_unknown_nodes(unstarted_cluster: Cluster) -> None:
     cluster = unstarted_cluster
     command = ("map", "restore", "--config", lose_etcd_with_an_outdated_copy(cluster))
     wait_until(lambda: has_problem(cluster, "etcd_state_lost"), "storage-0 has reported its state")
-    assert cluster.run(*command, check=False).returncode != 0
+    with pytest.raises(TimeoutError):
+        wait_until(lambda: cluster.run(*command, check=False).returncode == 0, "it is restored")
 
 
-@pytest.mark.xfail(reason="both copies have one start id", raises=AssertionError, strict=False)
+@pytest.mark.xfail(reason="both copies have one start id", raises=AssertionError)
 def test_disk_of_a_clone_of_running_machines_is_refused(unstarted_cluster: Cluster) -> None:
     """Such a clone continues the node's start, so it has the same file `identity`."""
     cluster = unstarted_cluster
@@ -81,7 +82,7 @@ def test_disk_of_a_clone_of_running_machines_is_refused(unstarted_cluster: Clust
     assert not is_disk_accepted(cluster, clone_directory)
 
 
-@pytest.mark.xfail(reason="it looks like a rollback of etcd", raises=AssertionError, strict=False)
+@pytest.mark.xfail(reason="it looks like a rollback of etcd", raises=pytest.fail.Exception)
 def test_disk_of_a_clone_causes_no_halt_before_the_first_start(unstarted_cluster: Cluster) -> None:
     cluster = unstarted_cluster
     cluster.start_all(*MINIMAL_CLUSTER_OPTIONS)
@@ -98,6 +99,5 @@ def test_disk_of_a_clone_causes_no_halt_before_the_first_start(unstarted_cluster
     cluster.start_nodes(*(name for name in cluster.list_node_names() if name != "storage-0"))
     wait_until(lambda: has_problem(cluster, "node_down"), "storage-0 is down")
     start_with_disk(cluster, "storage-0", clone_directory)
-    with suppress(TimeoutError):
-        wait_until(lambda: has_problem(cluster, "etcd_state_lost"), "it halts", timeout_s=10)
-    assert not has_problem(cluster, "etcd_state_lost")
+    with pytest.raises(TimeoutError):
+        wait_until(lambda: has_problem(cluster, "etcd_state_lost"), "it halts")

@@ -16,7 +16,7 @@ from harness import Cluster, wait_until
 from stored_cluster import ETCD_KEY_RANGE, call_etcd, kill_all_but_etcd
 
 
-@pytest.mark.xfail(reason="both restores have one base", raises=AssertionError, strict=False)
+@pytest.mark.xfail(reason="both restores have one base", raises=AssertionError)
 def test_node_that_joined_only_the_first_of_two_restores_causes_no_halt(
     unstarted_cluster: Cluster,
 ) -> None:
@@ -53,7 +53,7 @@ def test_node_that_joined_only_the_first_of_two_restores_causes_no_halt(
     assert not has_problem(cluster, "etcd_state_lost")
 
 
-@pytest.mark.xfail(reason="a restore adds to its copy's epoch", raises=AssertionError, strict=False)
+@pytest.mark.xfail(reason="a restore adds to its copy's epoch", raises=AssertionError)
 def test_forced_restore_of_a_backup_from_before_two_restores_advances_the_epoch(
     unstarted_cluster: Cluster,
 ) -> None:

@@ -11,13 +11,14 @@ import pytest
 from epochfs import Client
 from cluster_map.test_cluster_identity import MINIMAL_CLUSTER_OPTIONS
 from harness import Cluster
+from harness.waiting import DEFAULT_TIMEOUT_S
 from metadata.test_bounded_memory import get_peak_resident_mib, set_memory_budget
 from storage.test_lost_records import NODE_NAMES, becomes_redundant
 from storage.test_space_reclamation import MIB, try_write_file
 from storage.test_write_without_a_group import start_with_one_small_node
 
 
-@pytest.mark.xfail(reason="the flag protects the reserves", raises=AssertionError, strict=False)
+@pytest.mark.xfail(reason="the flag protects the reserves", raises=AssertionError)
 def test_outage_beside_a_full_node_fails_no_creation(unstarted_cluster: Cluster) -> None:
     cluster = unstarted_cluster
     start_with_one_small_node(cluster)
@@ -29,12 +30,12 @@ def test_outage_beside_a_full_node_fails_no_creation(unstarted_cluster: Cluster)
     with Client(cluster.config_path) as client, ThreadPoolExecutor(1) as executor:
         cluster.kill_nodes("storage-1")
         creation = executor.submit(create_links)
-        wait([creation], timeout=20)
+        wait([creation], timeout=DEFAULT_TIMEOUT_S)
         cluster.start_nodes("storage-1")
         assert creation.exception() is None
 
 
-@pytest.mark.xfail(reason="the budget excludes the program", raises=AssertionError, strict=False)
+@pytest.mark.xfail(reason="the budget excludes the program", raises=AssertionError)
 def test_resident_memory_stays_within_the_budget(unstarted_cluster: Cluster) -> None:
     cluster = unstarted_cluster
     budget_mib = 32
@@ -46,6 +47,7 @@ def test_resident_memory_stays_within_the_budget(unstarted_cluster: Cluster) -> 
     assert get_peak_resident_mib(cluster.get_node("storage-0").pid) <= budget_mib
 
 
+# Not strict: the map may record a mark after the snapshots, or the catch-up may time out.
 @pytest.mark.xfail(reason="the map has no newer mark yet", raises=AssertionError, strict=False)
 def test_recent_snapshots_fail_the_disk_check(unstarted_cluster: Cluster, tmp_path: Path) -> None:
     cluster = unstarted_cluster

@@ -34,7 +34,7 @@ def test_step_in_load_drains_without_errors(cluster: Cluster) -> None:
     assert report["file_count"] == 8000
 
 
-@pytest.mark.xfail(reason="the budget excludes the program", raises=AssertionError, strict=True)
+@pytest.mark.xfail(reason="the budget excludes the program", raises=AssertionError)
 def test_resident_memory_stays_within_the_budget(cluster: Cluster) -> None:
     cluster.run("bench", "--case", "streams", "--max-bytes", "64MiB")
     for node in cluster.list_nodes("storage"):

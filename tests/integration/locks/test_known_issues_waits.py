@@ -12,8 +12,9 @@ from locks.test_mount_lock_deadlocks import run_lock_cycle
 from locks.test_mount_locks import open_lock_file
 
 
-# Not strict: a stalled test process may look only after the eviction.
-@pytest.mark.xfail(reason="the shard waits for the holder's answer or eviction", strict=False)
+@pytest.mark.xfail(
+    reason="the shard waits for the holder's answer or eviction", raises=AssertionError
+)
 def test_nonblocking_lock_does_not_wait_for_a_paused_holder(cluster: Cluster) -> None:
     first, second = cluster.mount(), cluster.mount()
     holder, other = open_lock_file(first.path), open_lock_file(second.path)
@@ -26,7 +27,7 @@ def test_nonblocking_lock_does_not_wait_for_a_paused_holder(cluster: Cluster) ->
     assert finished
 
 
-@pytest.mark.xfail(reason="a shard knows only its own waits", raises=AssertionError, strict=True)
+@pytest.mark.xfail(reason="a shard knows only its own waits", raises=AssertionError)
 def test_lock_deadlock_across_shards_is_detected(cluster: Cluster) -> None:
     roots = [cluster.mount().path, cluster.mount().path]
     names_by_shard: dict[int, str] = {}

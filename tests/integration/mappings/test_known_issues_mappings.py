@@ -36,7 +36,10 @@ pytestmark = requires_shared_mappings
 EXIT_TIMEOUT_S = 5
 
 
-@pytest.mark.xfail(reason="the second read loads a page that the first has pinned", strict=False)
+@pytest.mark.xfail(
+    reason="the second read loads a page that the first has pinned",
+    raises=(AssertionError, OSError),
+)
 def test_concurrent_direct_reads_may_share_a_page(cluster: Cluster) -> None:
     mount, remote_mount, source_mount = cluster.mount(), cluster.mount(), cluster.mount()
     margin = b"m" * len(MARGIN)
@@ -59,7 +62,12 @@ def test_concurrent_direct_reads_may_share_a_page(cluster: Cluster) -> None:
     assert not signals
 
 
-@pytest.mark.xfail(reason="a signal cannot change the status of an exiting process", strict=False)
+# Not strict: the store can be written back before the pause.
+@pytest.mark.xfail(
+    reason="a signal cannot change the status of an exiting process",
+    raises=AssertionError,
+    strict=False,
+)
 def test_exiting_process_notices_its_failed_writeback(cluster: Cluster) -> None:
     first, second = cluster.mount(), cluster.mount()
     (first / "file").write_bytes(b"a")
@@ -87,7 +95,9 @@ def test_exiting_process_notices_its_failed_writeback(cluster: Cluster) -> None:
     assert content == b"b" or process.returncode != 0
 
 
-@pytest.mark.xfail(reason="only the scan of /proc finds a process without a load", strict=False)
+@pytest.mark.xfail(
+    reason="only the scan of /proc finds a process without a load", raises=AssertionError
+)
 def test_process_that_unmaps_before_the_scan_gets_sigbus(cluster: Cluster, tmp_path: Path) -> None:
     mount, remote_path = mount_with_blockable_scans(cluster, tmp_path), cluster.mount() / "file"
     (mount / "file").write_bytes(bytes(1))
@@ -101,7 +111,7 @@ def test_process_that_unmaps_before_the_scan_gets_sigbus(cluster: Cluster, tmp_p
         assert not run_statement(f"import time; time.sleep({EXIT_TIMEOUT_S})")
 
 
-@pytest.mark.xfail(reason="FUSE does not tell a load from a store", strict=False)
+@pytest.mark.xfail(reason="FUSE does not tell a load from a store", raises=AssertionError)
 def test_load_from_a_writable_mapping_succeeds_on_a_full_pool(unstarted_cluster: Cluster) -> None:
     cluster = unstarted_cluster
     cluster.start_all("--storage-nodes", 3, "--storage-quota", "128MiB")
@@ -116,7 +126,12 @@ def test_load_from_a_writable_mapping_succeeds_on_a_full_pool(unstarted_cluster:
 
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="umount --force requires root")
-@pytest.mark.xfail(reason="only another process can abort the connection", strict=False)
+# Not strict: has_blocked_thread can also find a thread that waits for the local disk.
+@pytest.mark.xfail(
+    reason="only another process can abort the connection",
+    raises=subprocess.TimeoutExpired,
+    strict=False,
+)
 def test_mount_that_is_killed_with_its_watchdog_exits(cluster: Cluster) -> None:
     mount, names = cluster.mount(), cluster.list_node_names("storage")
     watchdog_id = int(subprocess.check_output(["pgrep", "-P", str(mount.process.pid)]))
@@ -135,7 +150,7 @@ def test_mount_that_is_killed_with_its_watchdog_exits(cluster: Cluster) -> None:
         mount.process.wait(EXIT_TIMEOUT_S)
 
 
-@pytest.mark.xfail(reason="the page reserves quota for stores", raises=AssertionError, strict=True)
+@pytest.mark.xfail(reason="the page reserves quota for stores", raises=AssertionError)
 def test_read_only_mapping_of_a_writable_sparse_file_loads_at_the_quota(cluster: Cluster) -> None:
     expression = "mmap.mmap(os.open('file', os.O_RDONLY), 0, access=mmap.ACCESS_READ)[0] == 97"
     mount, allocated_size = cluster.mount(), 1 << 20

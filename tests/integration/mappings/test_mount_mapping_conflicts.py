@@ -283,7 +283,10 @@ def test_store_of_zeros_after_a_truncation_is_kept(
     subprocess.run([program, mounted_directories[0] / "file"], check=True)
 
 
-@pytest.mark.xfail(reason="the kernel fills a truncated page with zeros", strict=False)
+# Not strict: the race is rare.
+@pytest.mark.xfail(
+    reason="the kernel fills a truncated page with zeros", raises=AssertionError, strict=False
+)
 def test_copy_during_a_truncation_returns_no_zeros(mounted_directories: Directories) -> None:
     def rewrite_second_page() -> None:
         writer.truncate(mmap.PAGESIZE)

@@ -115,7 +115,13 @@ def test_page_reads_of_a_writable_file_succeed_on_a_full_pool(unstarted_cluster:
 
 @pytest.mark.parametrize(
     "has_store",
-    [False, pytest.param(True, marks=pytest.mark.xfail(reason="the writeback ends the grant"))],
+    [
+        False,
+        pytest.param(
+            True,
+            marks=pytest.mark.xfail(reason="the writeback ends the grant", raises=AssertionError),
+        ),
+    ],
 )
 def test_loaded_pages_stay_usable_after_utime_on_a_full_pool(
     unstarted_cluster: Cluster, has_store: bool

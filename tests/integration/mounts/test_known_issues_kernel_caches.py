@@ -8,20 +8,26 @@ from pathlib import Path
 import pytest
 
 from harness import Cluster
+from harness.waiting import DEFAULT_TIMEOUT_S
 from mounts.test_mount_open_files import read_with_sendfile, repeat_calls
 
 Directories = tuple[Path, Path]
 RACE_DURATION_S = 3
 
 
-def run_race(check: Callable[[], None], *background_calls: Callable[[], object]) -> None:
-    deadline = time.monotonic() + RACE_DURATION_S
+def run_race(
+    check: Callable[[], None],
+    *background_calls: Callable[[], object],
+    duration_s: float = DEFAULT_TIMEOUT_S,
+) -> None:
+    """Repeat `check` until it fails, or for `duration_s`."""
+    deadline = time.monotonic() + duration_s
     with repeat_calls(*background_calls):
         while time.monotonic() < deadline:
             check()
 
 
-@pytest.mark.xfail(reason="no reply can set the file position", strict=False)
+@pytest.mark.xfail(reason="no reply can set the file position", raises=AssertionError)
 def test_position_follows_an_append_beside_remote_appends(mounted_directories: Directories) -> None:
     def check_position() -> None:
         file.write(b"own")
@@ -32,7 +38,10 @@ def test_position_follows_an_append_beside_remote_appends(mounted_directories: D
         run_race(check_position, lambda: other.write(b"remote"))
 
 
-@pytest.mark.xfail(reason="stat returns the cached size during a truncation", strict=False)
+# Not strict: the race is rare.
+@pytest.mark.xfail(
+    reason="stat returns the cached size during a truncation", raises=AssertionError, strict=False
+)
 def test_stat_beside_an_own_truncation_includes_a_visible_append(
     mounted_directories: Directories
 ) -> None:
@@ -44,10 +53,11 @@ def test_stat_beside_an_own_truncation_includes_a_visible_append(
 
     first, second = mounted_directories
     with open(first / "file", "ab", 0) as other, open(second / "file", "wb", 0) as file:
-        run_race(check_size, lambda: other.write(b"x"), lambda: file.truncate(0))
+        changes = (lambda: other.write(b"x"), lambda: file.truncate(0))
+        run_race(check_size, *changes, duration_s=RACE_DURATION_S)
 
 
-@pytest.mark.xfail(reason="a commit precedes the kernels' update", strict=False)
+@pytest.mark.xfail(reason="a commit precedes the kernels' update", raises=AssertionError)
 def test_copy_is_not_older_than_another_clients_read(cluster: Cluster) -> None:
     def check_copy() -> None:
         size = third.stat().st_size

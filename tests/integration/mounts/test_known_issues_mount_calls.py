@@ -14,12 +14,12 @@ from mounts.test_mount_large_writes import MIB, UNCOPIED_SIZE
 pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="changing privileges requires root")
 
 
-def mark_known_issue(reason: str) -> pytest.MarkDecorator:
-    return pytest.mark.xfail(reason=reason, raises=AssertionError, strict=False)
-
-
-# On a stalled machine, the paused mount can be evicted, which fails its calls too.
-@pytest.mark.xfail(reason="the writer keeps its stream while it loads its buffer", strict=False)
+# Not strict: on a loaded machine, the write may stall only after the last stat.
+@pytest.mark.xfail(
+    reason="the writer keeps its stream while it loads its buffer",
+    raises=(AssertionError, OSError),  # The paused mount can be evicted, which fails its calls.
+    strict=False,
+)
 def test_stat_does_not_wait_for_a_stalled_large_write(cluster: Cluster) -> None:
     """See journal/lazy-writes.md."""
     first, second, paused = cluster.mount(), cluster.mount(), cluster.mount()

@@ -11,7 +11,7 @@ EXIT_TIMEOUT_S = 35  # Without a store, the mount exits after 20 s.
 
 
 @requires_shared_mappings
-@pytest.mark.xfail(reason="a worker waits in the kernel for the writeback", strict=False)
+@pytest.mark.xfail(reason="a worker waits in the kernel for the writeback", raises=TimeoutError)
 def test_sigterm_ends_a_mount_with_a_store_in_a_storage_outage(cluster: Cluster) -> None:
     mount = cluster.mount()
     (mount / "file").write_bytes(b"\0")

@@ -13,7 +13,11 @@ THREAD_COUNT = 800
 
 
 # Not strict: on a loaded machine, the threads may not overload the mount.
-@pytest.mark.xfail(reason="an overloading process's lowest thread ids go first", strict=False)
+@pytest.mark.xfail(
+    reason="an overloading process's lowest thread ids go first",
+    raises=AssertionError,
+    strict=False,
+)
 def test_threads_of_an_overloading_process_get_similar_shares(
     mounted_directories: Directories,
 ) -> None:

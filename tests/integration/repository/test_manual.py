@@ -1,5 +1,8 @@
 """The manual's and the journal's links and indexes."""
 
+import ast
+import re
+
 from harness.links import find_broken_links
 from harness.program import REPOSITORY_DIRECTORY
 
@@ -20,3 +23,15 @@ def test_journal_index_lists_every_design_decision() -> None:
     index = (REPOSITORY_DIRECTORY / "journal/README.md").read_text()
     names = [page.name for page in REPOSITORY_DIRECTORY.glob("journal/*.md")]
     assert [name for name in names if f"]({name})" not in index] == ["README.md"]
+
+
+def test_known_issues_name_exactly_the_expected_failures() -> None:
+    page = (REPOSITORY_DIRECTORY / "docs/known-issues.md").read_text()
+    expected_names = {
+        node.name
+        for path in REPOSITORY_DIRECTORY.glob("tests/integration/*/test_*.py")
+        for node in ast.parse(path.read_text()).body
+        if isinstance(node, ast.FunctionDef)
+        and any("mark.xfail" in ast.unparse(decorator) for decorator in node.decorator_list)
+    }
+    assert set(re.findall(r"`(test_\w+)`", page)) == expected_names

@@ -1,5 +1,4 @@
-"""Open limits of storage. See negative-answers.md and damaged-last-commit.md in journal/.
-The tests depend on timing or on random placement, so they are not strict."""
+"""Open limits of storage. See negative-answers.md and damaged-last-commit.md in journal/."""
 
 import os
 import tarfile
@@ -26,6 +25,7 @@ from storage.test_space_reclamation import MIB, try_write_file
 from stored_cluster import ARCHIVE_DIRECTORY, install_stored_state
 
 
+# Not strict: the node may release the container or write its index before the kill.
 @pytest.mark.xfail(reason="only its header names a record", raises=AssertionError, strict=False)
 def test_damaged_deleted_record_passes_the_disk_check(unstarted_cluster: Cluster) -> None:
     cluster = unstarted_cluster
@@ -48,7 +48,7 @@ def test_damaged_deleted_record_passes_the_disk_check(unstarted_cluster: Cluster
     assert "outdated or damaged" not in (cluster.log_directory / "storage-0.log").read_text()
 
 
-@pytest.mark.xfail(reason="a group cannot be split", raises=TimeoutError, strict=False)
+@pytest.mark.xfail(reason="a group cannot be split", raises=TimeoutError)
 def test_two_added_nodes_give_space_to_a_single_full_group(
     unstarted_cluster: Cluster, tmp_path: Path
 ) -> None:
@@ -68,6 +68,7 @@ def test_two_added_nodes_give_space_to_a_single_full_group(
         )
 
 
+# Not strict: without the marker, which a loaded machine delays, the damage counts as a torn write.
 @pytest.mark.xfail(
     reason="an erased member cannot prove a record unacknowledged",
     raises=AssertionError,
@@ -104,6 +105,7 @@ def test_damaged_unacknowledged_record_leaves_no_group_degraded(unstarted_cluste
     assert has_recovered
 
 
+# Not strict: a marker may follow the record before the crash, or the catch-up may time out.
 @pytest.mark.xfail(reason="it looks like a torn write", raises=AssertionError, strict=False)
 def test_loss_of_the_last_commit_and_its_mark_is_reported(unstarted_cluster: Cluster) -> None:
     cluster = unstarted_cluster
@@ -118,7 +120,7 @@ def test_loss_of_the_last_commit_and_its_mark_is_reported(unstarted_cluster: Clu
     assert not becomes_redundant(cluster)
 
 
-@pytest.mark.xfail(reason="a local replica has no log", raises=AssertionError, strict=False)
+@pytest.mark.xfail(reason="a local replica has no log", raises=AssertionError)
 def test_fsck_lists_a_metadata_change_lost_with_its_journal(unstarted_cluster: Cluster) -> None:
     cluster = unstarted_cluster
     cluster.start_all(*MINIMAL_CLUSTER_OPTIONS)

@@ -111,7 +111,7 @@ def test_record_after_gaps_repairs_a_trusted_member(unstarted_cluster: Cluster) 
         assert read_file(client, "/file") == b"".join(RECORDS)
 
 
-@pytest.mark.xfail(reason="a segment cannot have a gap", strict=False)
+@pytest.mark.xfail(reason="a segment cannot have a gap", raises=OSError)
 def test_file_keeps_the_records_after_one_that_no_disk_has(unstarted_cluster: Cluster) -> None:
     cluster = unstarted_cluster
     cluster.start_all(*MINIMAL_CLUSTER_OPTIONS)
