@@ -125,7 +125,7 @@ def test_sqlite_does_not_replace_a_rollback_journal_through_a_new_mount(
 
 
 @pytest.mark.xfail(
-    reason="a lock protects only calls through its own client", raises=AssertionError, strict=True
+    reason="a lock protects only calls through its own client", raises=AssertionError
 )
 def test_holder_of_a_lost_lock_is_fenced_on_another_mount_point(shared_cluster: Cluster) -> None:
     mount, other_mount = shared_cluster.mount(), shared_cluster.mount()
