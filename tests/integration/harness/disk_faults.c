@@ -67,7 +67,8 @@ static bool InjectFault(int64_t delay_ms, size_t size, const volatile int64_t* s
 }
 
 static bool InjectReadFault(size_t size, off64_t offset) {
-  while (fault->hangs_header_reads && offset == 0 && size == kBlockSize) usleep(kHangPollIntervalUs);
+  while (fault->hangs_header_reads && offset == 0 && size == kBlockSize)
+    usleep(kHangPollIntervalUs);
   return InjectFault(fault->read_delay_ms, size, &fault->fails_reads);
 }
 
