@@ -1,4 +1,4 @@
-// Measures cached random reads through a mount, and serves the null file system that bounds them.
+// Measures cached reads and getattrs on a mount, and serves the null file system that bounds them.
 #include <fcntl.h>
 #include <sys/mman.h>
 #include <sys/wait.h>
@@ -19,6 +19,7 @@ namespace {
 using Clock = std::chrono::steady_clock;
 
 constexpr uint64_t kFileSize = 64 * kMiB;
+constexpr uint64_t kNullFileSize = 512 * kMiB;
 constexpr size_t kReadSize = 4 * kKiB;
 constexpr uint64_t kContentSeed = 1;
 constexpr fuse_ino_t kNullFileNode = 2;
@@ -59,39 +60,56 @@ uint64_t ReadRandomBlocks(const std::string& path, TimePoint end_time) {
   return read_count;
 }
 
-Status RunRandomReads(const Arguments& arguments) {
-  RETURN_IF_ERROR(PrepareFile(arguments.path));
+// Returns the number of calls. Each is one FUSE_GETATTR.
+uint64_t RepeatFstat(const std::string& path, TimePoint end_time) {
+  const FileDescriptor file(open(path.c_str(), O_RDONLY));
+  uint64_t call_count = 0;
+  for (struct stat attributes{}; Clock::now() < end_time; ++call_count)
+    CHECK(fstat(file.get(), &attributes) == 0, "fstat of path={} failed", path);
+  return call_count;
+}
+
+// Runs `repeat_call` in each process, and prints the total rate.
+Status MeasureCallRate(const Arguments& arguments,
+                       uint64_t (*repeat_call)(const std::string& path, TimePoint end_time)) {
   void* shared_memory =
       mmap(nullptr, sizeof(uint64_t), PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0);
   if (shared_memory == MAP_FAILED) return MakeSystemError(errno, "mmap");
-  const std::atomic_ref read_count(*static_cast<uint64_t*>(shared_memory));
+  const std::atomic_ref call_count(*static_cast<uint64_t*>(shared_memory));
   const TimePoint end_time = Clock::now() + bench::FromSeconds(arguments.seconds);
   for (uint32_t index = 0; index < arguments.concurrency; ++index) {
     const pid_t child = fork();
     if (child < 0) return MakeSystemError(errno, "fork");
     if (child > 0) continue;
-    read_count += ReadRandomBlocks(arguments.path, end_time);
+    call_count += repeat_call(arguments.path, end_time);
     _exit(0);
   }
   for (int status = 0; wait(&status) > 0;) {
-    if (status != 0) return MakeError(ErrorCode::kIo, "a reader ended with status={}", status);
+    if (status != 0) return MakeError(ErrorCode::kIo, "a caller ended with status={}", status);
   }
-  fmt::print("{:.0f} reads/s\n", static_cast<double>(read_count.load()) / arguments.seconds);
+  fmt::print("{:.0f} calls/s\n", static_cast<double>(call_count.load()) / arguments.seconds);
   return {};
 }
+
+Status RunRandomReads(const Arguments& arguments) {
+  RETURN_IF_ERROR(PrepareFile(arguments.path));
+  return MeasureCallRate(arguments, ReadRandomBlocks);
+}
+
+Status RunGetattrs(const Arguments& arguments) { return MeasureCallRate(arguments, RepeatFstat); }
 
 struct stat MakeNullAttributes(fuse_ino_t node) {
   struct stat attributes{};
   attributes.st_ino = node;
   attributes.st_mode = node == kNullFileNode ? S_IFREG | 0444 : S_IFDIR | 0555;
   attributes.st_nlink = 1;
-  attributes.st_size = kFileSize;
+  attributes.st_size = kNullFileSize;
   return attributes;
 }
 
 // Every name is the same file in memory. Each thread answers the requests that it receives.
 Status RunNullFileSystem(const Arguments& arguments) {
-  static const Bytes kContent = bench::GenerateContent(kContentSeed, 0, kFileSize);
+  static const Bytes kContent = bench::GenerateContent(kContentSeed, 0, kNullFileSize);
   fuse_lowlevel_ops operations{};
   operations.lookup = [](fuse_req_t request, fuse_ino_t /*parent*/, const char* /*name*/) {
     const fuse_entry_param entry{.ino = kNullFileNode, .attr = MakeNullAttributes(kNullFileNode)};
@@ -107,7 +125,7 @@ Status RunNullFileSystem(const Arguments& arguments) {
   };
   operations.read = [](fuse_req_t request, fuse_ino_t /*node*/, size_t size, off_t offset,
                        fuse_file_info* /*file_info*/) {
-    const auto data = kContent.view().substr(std::min<uint64_t>(offset, kFileSize), size);
+    const auto data = kContent.view().substr(std::min<uint64_t>(offset, kNullFileSize), size);
     fuse_reply_buf(request, data.data(), data.size());
   };
   ASSIGN_OR_RETURN(const fuse::SessionPointer session,
@@ -127,13 +145,23 @@ Status RunNullFileSystem(const Arguments& arguments) {
   return {};
 }
 
+void AddCallerOptions(Command command, Arguments& arguments) {
+  command.AddOption("--processes", &arguments.concurrency, "Concurrent callers").SetRange(1, 1024);
+  command.AddOption("--seconds", &arguments.seconds, "Duration").SetRange(0.1, 3600);
+}
+
 void AddCommands(Command root) {
   Command reads = root.AddCommand("random-reads", "Read and verify cached 4 KiB blocks",
                                   "mount_benchmark random-reads /mnt/lab/blocks");
   Arguments& readers = reads.SetHandler(RunRandomReads);
   reads.AddOption("FILE", &readers.path, "Created with 64 MiB if it is missing").SetRequired();
-  reads.AddOption("--processes", &readers.concurrency, "Concurrent readers").SetRange(1, 1024);
-  reads.AddOption("--seconds", &readers.seconds, "Duration").SetRange(0.1, 3600);
+  AddCallerOptions(reads, readers);
+
+  Command getattrs = root.AddCommand("getattrs", "Repeat fstat of a file or directory",
+                                     "mount_benchmark getattrs /mnt/null --processes 16");
+  Arguments& callers = getattrs.SetHandler(RunGetattrs);
+  getattrs.AddOption("PATH", &callers.path, "An existing file or directory").SetRequired();
+  AddCallerOptions(getattrs, callers);
 
   Command null = root.AddCommand("serve-null", "Serve a file system with no back end until umount",
                                  "mount_benchmark serve-null /mnt/null --threads 1 --poll");

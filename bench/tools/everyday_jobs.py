@@ -6,6 +6,7 @@ this build's program.
 """
 
 import random
+import shlex
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -45,6 +46,11 @@ INPUT_COMMANDS = {
         echo "WITH RECURSIVE ids(id) AS (SELECT 1 UNION ALL SELECT id + 1 FROM ids LIMIT 300000)
               INSERT INTO rows SELECT id, printf('%0100d', id) FROM ids;" >>load.sql
         seq -f "INSERT INTO rows(value) VALUES ('%.0f');" 500 >>commits.sql""",
+    "samples": """
+        mkdir reads
+        for seed in 1 2 3 4; do
+          wgsim -S $seed -N 20000 -1 100 -2 100 ../genome.fa reads/${seed}_{1,2}.fq
+        done""",
     "conda": f"{CREATE_ENVIRONMENT} -p $PWD/environment",
 }
 
@@ -64,6 +70,10 @@ mapping = mmap.mmap(os.open("output", os.O_RDONLY), 0, prot=mmap.PROT_READ)
 while mapping.read(128 * 1024): pass'"""
 IMPORT_MODULES = "environment/bin/python -c 'import pandas, scipy.stats; print(pandas.__version__)'"
 INSTALL_MODULES = f"{CREATE_ENVIRONMENT} --offline -p $PWD/environment"
+COPY_MODULES = "$EPOCHFS copy-tree $INPUT/conda/environment environment"
+# The second client writes the tree, and the first has walked it once.
+COPY_AND_WALK_TREE = "$EPOCHFS copy-tree $INPUT/files $SECOND/files; ls -lR files"
+SNAKEFILE = shlex.quote(str(Path(__file__).resolve().with_name("Snakefile")))
 
 
 def repeat_in_parallel(command: str, process_count: int) -> str:
@@ -102,12 +112,24 @@ JOBS = [
     Job("remove-tree", "$EPOCHFS remove-tree files", "ls -A", "large-tree", COPY_LARGE_TREE),
     Job("sqlite-load", "sqlite3 -bail database <$INPUT/sql/load.sql", HASH_ROWS, "sql"),
     Job("sqlite-commits", "sqlite3 -bail database <$INPUT/sql/commits.sql", HASH_ROWS, "sql"),
+    Job("ls", "ls -lR files", HASH_TREE, "tree", COPY_AND_WALK_TREE),
+    Job("du", "du -s files", HASH_TREE, "tree", COPY_AND_WALK_TREE),
+    Job("find", "find files -name '*.txt' -size +1", HASH_TREE, "tree", COPY_AND_WALK_TREE),
+    Job("chmod", "chmod -R g+w files", HASH_TREE, "tree", COPY_AND_WALK_TREE),
+    Job("rm-small", "rm -r files", "ls -A", "tree", COPY_AND_WALK_TREE),
     Job(
-        "ls",
-        "ls -lR files",
-        HASH_TREE,
+        "git-status",
+        "git -C clone status",
+        "git -C clone status --porcelain",
         "tree",
-        setup_command=f"{EXTRACT_TREE} -C $SECOND; ls -lR files",
+        setup_command="$EPOCHFS copy-tree $INPUT/tree/repository clone; git -C clone status",
+    ),
+    Job(
+        "snakemake",
+        f"snakemake --snakefile {SNAKEFILE} --cores 4 --latency-wait 0 --config second=$SECOND",
+        "bcftools view -H calls.vcf.gz | cksum",
+        "samples",
+        setup_command="cp -r $INPUT/genome.fa $INPUT/samples/reads .",
     ),
     Job(
         "reread",
@@ -136,14 +158,14 @@ JOBS = [
         IMPORT_MODULES,
         IMPORT_MODULES,
         "conda",
-        setup_command=f"{INSTALL_MODULES}; {IMPORT_MODULES}",
+        setup_command=f"{COPY_MODULES}; {IMPORT_MODULES}",
     ),
     Job(
         "import-16",
         repeat_in_parallel(IMPORT_MODULES, 16),
         IMPORT_MODULES,
         "conda",
-        setup_command=f"{INSTALL_MODULES}; {IMPORT_MODULES}",
+        setup_command=f"{COPY_MODULES}; {IMPORT_MODULES}",
     ),
 ]
 

@@ -83,7 +83,9 @@ def time_job(job: Job, file_system: FileSystem, input_directory: Path) -> tuple[
         start_time = time.monotonic()
         run_script(job.command, first, INPUT=input_directory, SECOND=second)
         duration = time.monotonic() - start_time
-        return duration, run_script(job.result_command, second)
+        result = run_script(job.result_command, second)
+        run_script(f"$EPOCHFS remove-tree {first.name}", file_system.first)
+        return duration, result
 
 
 def compare_file_systems(
@@ -94,7 +96,7 @@ def compare_file_systems(
     for _ in range(run_count):
         for file_system, column in zip(file_systems, durations):
             duration, result = time_job(job, file_system, input_directory)
-            column.append(f"{duration:.2f}")
+            column.append(f"{duration:.3f}")
             if expected_result is None:
                 expected_result = result
             if result != expected_result:
