@@ -21,6 +21,9 @@ The refresh had been rejected for files because it changes the cached size. But 
 - The record lasts while the file is open, and then for 14,000 other files. A getattr without a record refreshes. A lookup without one does not, or every first lookup would. A call by path
   then needs an invalidation during both its lookup and its getattr to see the old mode; its check of the owner needs only one. Exact records would take memory for each inode in the kernel's cache.
 
+A mount without root cannot open a node by its id. It reaches a file through a reserved name, and a directory through the caller's descriptors or working directory. It gives no entry a timeout, so a
+call by path has a lookup and a getattr, and at most one late reply is ever stored.
+
 **Results.** One client alternates a file's mode, and after each `chmod` a user calls `faccessat2` on a second mount, where other processes use the file. One run of 5 s for each cell, at a load near 100 on 32 cores.
 
 | Beside the checks | Wrong before | Wrong after | Longest check, before; after, ms |
@@ -38,4 +41,4 @@ The refresh had been rejected for files because it changes the cached size. But 
 | `ls -lR` after the mount's own `chmod -R` | 15.2 | 15.2 |
 | The first `ls -lR` after another client's `chmod -R`, or after `cp -a`, which sets the mode through an ACL | 15.3 | 19.3 |
 
-**Tests.** `test_mount_changed_permissions.py`. Each of its six cases is deterministic, and failed before.
+**Tests.** `test_mount_changed_permissions.py`. Each of its eight cases is deterministic, and failed before.

@@ -15,3 +15,4 @@ read, no hidden page read waits for a getattr, and the mount's own refreshes ski
 **Result.** Three processes mapped the tail of a file that another mount extended by 700 bytes at a time, for 15 s on a loaded machine. Before, 1,377 of 13,300 loads had zeros. After, none of 13,500 did.
 
 **Tests.** `MappingHasEachAppendBelowTheSizeOfAStat` fails without the drop, and `PageReadThatAStatOvertakesIsRepeated` without the repetition.
+`test_mapping_has_each_append_that_fstat_includes` has the race on real mounts.

@@ -36,7 +36,9 @@ void VisitFilesOfThread(pid_t thread_id, dev_t device, InodeId inode,
     const Result<FileIdentity> file = ReadFileIdentity(path);
     return file && file->device == device && file->inode_number == ToInteger(inode);
   };
-  for (const auto& link : ListProcEntries(fmt::format("/proc/{}/fd", thread_id))) {
+  auto links = ListProcEntries(fmt::format("/proc/{}/fd", thread_id));
+  links.emplace_back(fmt::format("/proc/{}/cwd", thread_id));
+  for (const auto& link : links) {
     if (!is_file(link)) continue;
     // The thread can replace its descriptor, but not this one.
     const FileDescriptor file(open(link.c_str(), O_PATH | O_CLOEXEC));

@@ -26,7 +26,7 @@ inline constexpr const char* kInodePathPrefix = ".epochfs-inode-";
 class InodeUpdater final : public InodeChannel {
  public:
   // Without CAP_DAC_READ_SEARCH, the mount cannot open `node` by its id. It then uses a descriptor
-  // of one of `thread_ids`, or else `path`.
+  // or the working directory of one of `thread_ids`, or else `path`.
   struct Target {
     KernelNode node;
     std::vector<pid_t> thread_ids;

@@ -56,12 +56,12 @@ Task<bool> ConfirmPermissions(Request& request, KernelNode node, const pb::Attri
     permissions->RecordForExistingInode(attributes);
   }
   if (permissions->is_confirmed()) co_return false;
-  InodeUpdater::Target target{.node = node};
+  InodeUpdater::Target target{.node = node, .thread_ids = {request.thread_id()}};
   if (node.id == mount.session.root().id) {
-    target.path = mount.mount_point;
-  } else if (!S_ISDIR(attributes.mode()) && !S_ISLNK(attributes.mode())) {
-    target.thread_ids = {request.thread_id()};
-    if (!mount.has_write_privileges) target.path = mount.inode_updater.GetInodePath(node);
+    target = {.node = node, .path = mount.mount_point};
+  } else if (!mount.has_write_privileges && !S_ISDIR(attributes.mode()) &&
+             !S_ISLNK(attributes.mode())) {
+    target.path = mount.inode_updater.GetInodePath(node);
   }
   co_return co_await WaitForConfirmation(request, std::move(permissions), std::move(target));
 }

@@ -305,3 +305,17 @@ def test_copy_during_a_truncation_returns_no_zeros(mounted_directories: Director
             os.lseek(copy.fileno(), 0, os.SEEK_SET)
             size = os.sendfile(copy.fileno(), reader.fileno(), mmap.PAGESIZE + 100, 100)
             assert os.pread(copy.fileno(), size, 0) == b"o" * size
+
+
+def test_mapping_has_each_append_that_fstat_includes(mounted_directories: Directories) -> None:
+    def check_tail() -> None:
+        size = os.fstat(reader.fileno()).st_size
+        with mmap.mmap(reader.fileno(), size, access=mmap.ACCESS_READ) as mapping:
+            assert mapping[-1] != 0
+
+    first, second = mounted_directories
+    (first / "file").write_bytes(b"x")
+    with open(first / "file", "ab", 0) as writer, open(second / "file", "rb", 0) as reader:
+        with repeat_calls(check_tail, check_tail):
+            for _ in range(200):
+                writer.write(b"x" * 700)

@@ -18,7 +18,7 @@ from harness import Cluster, Mount, wait_until
 from harness.delayed_replies import delay_reply, requires_reply_delays
 from harness.kernel import is_in_request
 from harness.mount import WITHOUT_FILE_HANDLES
-from harness.system_calls import AT_EMPTY_PATH, libc
+from harness.system_calls import AT_EMPTY_PATH, AT_FDCWD, libc
 from mounts.test_mount_delayed_threads import BLOCKED_CALL_DURATION_S, pause_mount
 from mounts.test_mount_eviction import get_errno
 
@@ -64,12 +64,12 @@ def call_beside_late_reply(
     """
     with start_user_thread() as executor, ExitStack() as stack:
         thread_id = executor.submit(get_native_id).result()
-        with delay_reply(lambda: os.fstat(descriptor), "getattr", pause_mount(mount)) as old_stat:
+        with delay_reply(lambda: is_readable(descriptor), "getattr", pause_mount(mount)) as check:
             change()
             stack.enter_context(blocker)
             result = executor.submit(call)
             wait_until(lambda: is_in_request(thread_id, kernel_function), "the request is sent")
-        old_stat.result()
+        check.result()
     return result.result()
 
 
@@ -80,6 +80,7 @@ def call_beside_late_reply(
         (stat.S_IFREG, 0o600, 0o644, True),
         (stat.S_IFIFO, 0o644, 0o600, True),
         (stat.S_IFREG, 0o644, 0o600, False),
+        (stat.S_IFDIR, 0o755, 0o711, False),
     ],
 )
 def test_late_reply_does_not_hide_a_new_mode(
@@ -94,7 +95,10 @@ def test_late_reply_does_not_hide_a_new_mode(
     path, mount = mounted_directories[0] / "file", shared_mounts[1]
     if not has_privileges:
         mount = shared_cluster.mount("-o", "ro", command_prefix=WITHOUT_FILE_HANDLES)
-    os.mknod(path, file_type | old_mode)
+    if file_type == stat.S_IFDIR:
+        path.mkdir(old_mode)
+    else:
+        os.mknod(path, file_type | old_mode)
     with open_path(mount / path.parent.name / "file") as descriptor:
         is_allowed = call_beside_late_reply(
             mount,
@@ -105,6 +109,23 @@ def test_late_reply_does_not_hide_a_new_mode(
             pause_mount(mount),
         )
     assert is_allowed == bool(new_mode & stat.S_IROTH)
+
+
+def test_late_reply_does_not_hide_a_new_mode_of_the_working_directory_without_privileges(
+    shared_cluster: Cluster, mounted_directories: Directories, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    directory = mounted_directories[0]
+    mount = shared_cluster.mount("-o", "ro", command_prefix=WITHOUT_FILE_HANDLES)
+    monkeypatch.setenv("PYTHONSAFEPATH", "1")  # The busy loop must not import from a paused mount.
+    monkeypatch.chdir(mount / directory.name)
+    assert not call_beside_late_reply(
+        mount,
+        AT_FDCWD,
+        lambda: directory.chmod(0o711),
+        lambda: is_readable(AT_FDCWD),
+        "permission",
+        pause_mount(mount),
+    )
 
 
 def test_late_reply_does_not_hide_a_new_owner_from_chmod(
