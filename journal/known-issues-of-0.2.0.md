@@ -33,7 +33,7 @@ The proofs are in the reviews of [mappings](limits-of-mappings.md), [calls and n
 | W1 | Large writes are not atomic | Fixed, except for an invalid or changing buffer | `test_uncopied_write_from_a_mapping_of_the_same_file_is_atomic`, `test_direct_write_to_a_full_pool_has_no_effect`, `test_aio_write_of_many_buffers_beyond_a_quota_has_no_effect` |
 | W2 | Large reads mix versions | Local | `test_aio_read_beside_overwrites_returns_successive_versions` |
 | W3 | A copy lacks a change that has not returned | POSIX | `test_copy_is_not_older_than_another_clients_read`\* |
-| W4 | Copies and mappings show zeros | Fixed for appends. Beside a truncation: local | `test_spliced_append_is_not_zeroed_in_its_pipe`, `ThreadOutsideThePidNamespaceZeroesNoAppend`, `MappingHasEachAppendBelowTheSizeOfAStat`, `test_copy_during_a_truncation_returns_no_zeros`\* |
+| W4 | Copies and mappings show zeros | Fixed for appends. Beside a truncation: local | `test_spliced_append_is_not_zeroed_in_its_pipe`, `ThreadOutsideThePidNamespaceZeroesNoAppend`, `test_mapping_has_each_append_that_fstat_includes`, `test_copy_during_a_truncation_returns_no_zeros`\* |
 | W5 | An old cached size after overlapping changes | Fixed for mappings. The rest: no request | `test_copy_returns_with_the_size_of_an_overlapping_truncation`\* |
 | W6 | The position after overlapping appends | No request | `test_position_follows_an_append_beside_remote_appends`\* |
 | W7 | `RWF_NOAPPEND` appends | Fixed | `test_rwf_noappend_does_not_append_after_the_reuse_of_its_entry` |
