@@ -70,6 +70,16 @@ DirectoryPage MergePages(std::deque<DirectoryPage>& pages) {
 
 }  // namespace
 
+PageShares DividePage(const SplitCache& splits, InodeId partition, uint32_t entry_count) {
+  PageShares shares;
+  for (const pb::DirectorySplit& split : splits.GetSplits(partition)) {
+    entry_count = std::max(entry_count / 2, 1U);
+    shares.merge(DividePage(splits, InodeId{split.partition()}, entry_count));
+  }
+  shares[partition] = entry_count;
+  return shares;
+}
+
 Task<Result<DirectoryPage>> ReadPartitionPages(const pb::ReadDirectoryRequest& request,
                                                std::vector<pb::DirectorySplit> splits,
                                                PartitionReader send_request) {
@@ -107,8 +117,12 @@ Task<Result<DirectoryPage>> ReadDirectoryPage(ShardSessions& sessions, InodeCach
                                               pb::ReadDirectoryRequest request) {
   std::vector<pb::DirectorySplit> splits = cache.splits().ListAllSplits(InodeId{request.inode()});
   std::erase_if(splits, [](const auto& split) { return split.moved_cookie() < kMaxCookie; });
+  const PageShares shares =
+      DividePage(cache.splits(), InodeId{request.inode()}, kMaxPageEntryCount);
   const auto send_request =
       [&](pb::ReadDirectoryRequest partition_request) -> Task<Result<pb::ReadDirectoryResponse>> {
+    if (const auto share = shares.find(InodeId{partition_request.inode()}); share != shares.end())
+      partition_request.set_max_entry_count(share->second);
     CO_ASSIGN_OR_RETURN(auto reply,
                         co_await sessions.GetSession(InodeId{partition_request.inode()})
                             .Query(metadata_methods::kReadDirectory, partition_request));
