@@ -4,10 +4,10 @@
 #include <fmt/format.h>
 #include <mntent.h>
 #include <poll.h>
+#include <unistd.h>
 
 #include <array>
 #include <climits>
-#include <filesystem>
 #include <mutex>
 #include <set>
 
@@ -34,9 +34,12 @@ std::string FindLongestPrefix(const MountPoints& mount_points, std::string_view 
   return std::string(path);
 }
 
+// Returns an empty string on failure. std::filesystem::read_symlink would add an lstat.
 std::string ReadNamespaceName(pid_t thread_id) {
-  std::error_code error;
-  return std::filesystem::read_symlink(fmt::format("/proc/{}/ns/mnt", thread_id), error);
+  std::array<char, 32> name;  // "mnt:[INODE]"
+  const ssize_t size =
+      readlink(fmt::format("/proc/{}/ns/mnt", thread_id).c_str(), name.data(), name.size());
+  return size < 0 ? "" : std::string(name.data(), size);
 }
 
 // An open table keeps its namespace alive, so only that of this process is cached.
