@@ -20,13 +20,11 @@ bool MayBeInDirectory(const MountedTree& tree, const std::filesystem::path& path
                                 &DirectoryNodes::Location::second);
 }
 
-}  // namespace
-
-Task<bool> IsStatOfDescendant(CallingThread& request, MountedTree tree, KernelNode node,
-                              const SystemCall& call) {
-  const InodeId directory = node.inode();
+// Returns the rest of the stat's path after `node`, or an empty path if it may not lead through it.
+Task<std::filesystem::path> FindPathBelow(CallingThread& request, MountedTree tree, KernelNode node,
+                                          const SystemCall& call) {
   // A link that the kernel has followed back to `directory` may have been removed since.
-  if (!IsStatByPath(call) || request.thread().has_found_symlink) co_return false;
+  if (!IsStatByPath(call) || request.thread().has_found_symlink) co_return {};
   const std::filesystem::path names = co_await ComputeOnWorker(
       request.context().path_readers,
       std::bind_front(ReadPathInMount, std::ref(request.inspector()), request.thread_id(), call,
@@ -35,25 +33,45 @@ Task<bool> IsStatOfDescendant(CallingThread& request, MountedTree tree, KernelNo
   // entry. Renames since then may have made `directory` an ancestor of `names`.
   if (names.filename() == request.thread().found_directory_name ||
       names.filename() == tree.nodes.GetLocation(node).second) {
-    co_return false;
+    co_return {};
   }
   // `names` can start with the kernel's name of a descriptor, which a remote move may have
   // outdated.
   const auto is_special = [](const auto& name) {
     return name.empty() || name == "." || name == "..";
   };
-  if (std::any_of(names.begin(), names.end(), is_special)) co_return false;
+  if (std::any_of(names.begin(), names.end(), is_special)) co_return {};
   InodeId parent = tree.root;
-  bool is_descendant = false;
+  std::filesystem::path path_below;
   for (const std::filesystem::path& name : names) {
-    is_descendant |= parent == directory;
+    if (parent == node.inode()) {
+      path_below /= name;
+      continue;
+    }
     const auto entry = co_await tree.client.Lookup(request.caller(), parent, name.native(),
                                                    Freshness::kDirectoryPermissions);
-    if (!entry) co_return is_descendant&& entry.error().code == ErrorCode::kNotFound;
+    if (!entry || S_ISLNK(entry->mode())) co_return {};
+    parent = InodeId{entry->inode()};
+  }
+  co_return path_below;
+}
+
+}  // namespace
+
+Task<bool> IsStatOfDescendant(CallingThread& request, MountedTree tree, KernelNode node,
+                              const SystemCall& call, Task<> fallback) {
+  const std::optional<std::filesystem::path> names =
+      co_await RunUntil(FindPathBelow(request, tree, node, call), std::move(fallback));
+  if (!names || names->empty()) co_return false;
+  InodeId parent = node.inode();
+  for (const std::filesystem::path& name : *names) {
+    const auto entry = co_await tree.client.Lookup(request.caller(), parent, name.native(),
+                                                   Freshness::kDirectoryPermissions);
+    if (!entry) co_return entry.error().code == ErrorCode::kNotFound;
     if (S_ISLNK(entry->mode())) co_return false;
     parent = InodeId{entry->inode()};
   }
-  co_return is_descendant;
+  co_return true;
 }
 
 Task<bool> PredictChange(CallingThread& request, MountedTree tree, InodeId directory,

@@ -15,10 +15,11 @@ struct MountedTree {
 };
 
 // Returns true only if `call` is a stat of a path below `node`, so that it does not return the
-// attributes of `node`. It costs several times as much as a getattr, and waits for any page fault
-// on the path, so the caller must be able to cancel it.
+// attributes of `node`. It costs several times as much as a getattr. A page fault on the path or an
+// ancestor's shard can block it without limit, so it also returns false once `fallback` has ended.
+// It cancels `fallback` when only names below `node` remain, which the call needs too.
 Task<bool> IsStatOfDescendant(CallingThread& request, MountedTree tree, KernelNode node,
-                              const SystemCall& call);
+                              const SystemCall& call, Task<> fallback);
 
 // Returns whether `call` will probably change `directory`, and loads the names that it needs. See
 // directory_gate.h.

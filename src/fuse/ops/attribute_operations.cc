@@ -45,9 +45,8 @@ Task<Freshness> PrepareDirectoryReply(Request& request, KernelNode node) {
     std::ignore =
         co_await mount.client.GetAttributes(directory, Freshness::kExact, request.caller().uid());
   };
-  const std::optional<bool> is_descendant =
-      co_await RunUntil(IsStatOfDescendant(request, tree, node, call), fetch_times());
-  co_return is_descendant.value_or(false) ? Freshness::kDirectoryPermissions : Freshness::kExact;
+  const bool is_descendant = co_await IsStatOfDescendant(request, tree, node, call, fetch_times());
+  co_return is_descendant ? Freshness::kDirectoryPermissions : Freshness::kExact;
 }
 
 Task<Result<pb::Attributes>> ReadAttributes(Request& request, KernelNode node,
