@@ -88,6 +88,9 @@ class ThreadRecord {
   const std::atomic<uint32_t>* unsent_reply_count = nullptr;  // See ReplyTable.
   uint64_t page_watch_version = 0;                            // At the last read.
   uint64_t page_read_count = 0;
+  // Of Runtime::GetTime. When its path walk last got a reply; see RenameBarrier::RecordStep.
+  std::optional<TimePoint> last_step_time;
+  Duration lookup_delay{};  // From last_step_time to the start of its last lookup's handler.
   KernelNode outdated_ancestor = 0;        // See DirectoryMover::CheckRenameAncestors.
   KernelNode found_file = 0;               // In its last lookup.
   bool has_looked_up_destination = false;  // Its last lookup was that of a rename's new name.

@@ -10,8 +10,11 @@ namespace epochfs::fuse {
 namespace {
 
 constexpr Duration kSweepInterval = 100ms;
+// A sweep reads /proc only after this time. A thread's next request usually makes that needless.
+constexpr Duration kSweepPollDelay = 1s;
 // A shorter grant could end before the entry expires, so that walks would have to confirm it.
 constexpr Duration kMinLeaseDuration = 600ms;
+constexpr int kSmoothingSampleCount = 16;
 constexpr size_t kMaxEntryCount = 16384;
 // A thread in uninterruptible sleep may be reclaiming memory before it stores its reply.
 constexpr Duration kMaxReclaimDuration = 1s;
@@ -61,10 +64,19 @@ Duration DirectoryTimeouts::GrantEntryTimeout(CallingThread& request, const Loca
   entry->grant_expiry = exported->lease.expiry;
   entry->is_being_removed = false;
   entry->removal.reset();
-  entry->recipients.push_back({{.thread = request.shared_thread()}, runtime_.GetTime()});
+  const Duration timeout = ChooseTimeout(request.thread().lookup_delay);
+  entry->recipients.push_back({{.thread = request.shared_thread()}, runtime_.GetTime(), timeout});
   table_.LimitDirectory(parent, entry->grant_expiry);
   StartSweepTimer();
-  return kEntryTimeout;
+  return timeout;
+}
+
+// Neither one delayed thread nor an earlier overload lengthens a timeout.
+Duration DirectoryTimeouts::ChooseTimeout(Duration step_delay) {
+  step_delay = std::min(step_delay, kMaxEntryTimeout / kStepCountPerTimeout);
+  mean_step_delay_ += (step_delay - mean_step_delay_) / kSmoothingSampleCount;
+  const Duration timeout = kStepCountPerTimeout * std::min(step_delay, mean_step_delay_);
+  return std::max(timeout, kEntryTimeout);
 }
 
 Task<> DirectoryTimeouts::WaitForOutdatedEntries(KernelNode directory) {
@@ -266,9 +278,10 @@ void DirectoryTimeouts::RevokeEntry(Entry& entry) {
 }
 
 // Call after `apply_table_hits`.
-void DirectoryTimeouts::PollThreads(Entry& entry) {
-  const auto has_stored_reply = [this](Recipient& recipient) {
+void DirectoryTimeouts::PollThreads(Entry& entry, TimePoint max_send_time) {
+  const auto has_stored_reply = [&](Recipient& recipient) {
     if (recipient.reply.HasNextRequest()) return true;
+    if (recipient.send_time > max_send_time) return false;
     if (runtime_.GetTime() < recipient.send_time + kMaxReclaimDuration &&
         inspector_.ReadState(recipient.reply.thread->thread_id()) ==
             ThreadState::kUninterruptible) {
@@ -276,8 +289,11 @@ void DirectoryTimeouts::PollThreads(Entry& entry) {
     }
     return recipient.reply.CheckApplied(inspector_);
   };
-  if (std::erase_if(entry.recipients, has_stored_reply) > 0)
-    entry.expiry = inspector_.ReadClock() + kEntryTimeout;
+  std::erase_if(entry.recipients, [&](Recipient& recipient) {
+    if (!has_stored_reply(recipient)) return false;
+    entry.expiry = std::max(entry.expiry, inspector_.ReadClock() + recipient.timeout);
+    return true;
+  });
   if (entry.removal && MayBeCached(entry, inspector_.ReadJiffyClock()) &&
       entry.removal->CheckApplied(inspector_)) {
     entry.recipients.clear();
@@ -309,7 +325,7 @@ void DirectoryTimeouts::SweepRecords() {
   bool has_recipients = false;
   absl::erase_if(entries_, [&](const auto& item) {
     Entry& entry = *item.second;
-    if (!entry.recipients.empty()) PollThreads(entry);
+    if (!entry.recipients.empty()) PollThreads(entry, runtime_.GetTime() - kSweepPollDelay);
     has_recipients |= !entry.recipients.empty();
     return !MayBeCached(entry, retention_time);
   });

@@ -22,8 +22,12 @@ namespace epochfs::fuse {
 // Passes the client's invalidations on to the ReplyTable.
 class DirectoryTimeouts final : public ExportObserver {
  public:
-  // No answer depends on it. It bounds the wait for an outdated entry.
+  // No answer depends on these. A timeout bounds the wait for an outdated entry.
   static constexpr Duration kEntryTimeout = 200ms;
+  // On an overloaded host, kEntryTimeout would end within each call, and the repeated lookups would
+  // add to the load. So a timeout lasts this many steps of a walk; see journal/overloaded-hosts.md.
+  static constexpr int kStepCountPerTimeout = 100;
+  static constexpr Duration kMaxEntryTimeout = 2s;
 
   using Location = DirectoryNodes::Location;
 
@@ -78,6 +82,7 @@ class DirectoryTimeouts final : public ExportObserver {
   struct Recipient {
     RenameBarrier::Reply reply;
     TimePoint send_time;
+    Duration timeout;
   };
   struct Entry {
     LookupHistory::Lookup lookup;
@@ -95,6 +100,7 @@ class DirectoryTimeouts final : public ExportObserver {
   // The keys are the parent and the name.
   using EntryMap = absl::btree_multimap<std::pair<InodeId, std::string>, std::shared_ptr<Entry>>;
 
+  Duration ChooseTimeout(Duration step_delay);
   void VisitEntries(InodeId directory, std::optional<std::string_view> name,
                     absl::FunctionRef<void(const std::shared_ptr<Entry>&)> visit) const;
   bool MayBeCached(const Entry& entry, TimePoint jiffy_time) const {
@@ -106,7 +112,8 @@ class DirectoryTimeouts final : public ExportObserver {
   void AddMovedEntries(const std::vector<std::shared_ptr<Entry>>& copies, const Location& target);
   void RenewGrant(Entry& entry);
   void RevokeEntry(Entry& entry);
-  void PollThreads(Entry& entry);
+  // Reads /proc only for the replies that were sent by `max_send_time`.
+  void PollThreads(Entry& entry, TimePoint max_send_time = TimePoint::max());
   Task<> WaitForMove(std::shared_ptr<PendingMove> move);
   Task<> WaitUntilHarmless(std::shared_ptr<Entry> entry);
   void StartSweepTimer();
@@ -118,6 +125,7 @@ class DirectoryTimeouts final : public ExportObserver {
   ReplyTable& table_;
   const std::function<void()> apply_table_hits_;
   bool is_enabled_ = false;
+  Duration mean_step_delay_{};
   EntryMap entries_;
   std::vector<std::shared_ptr<PendingMove>> pending_moves_;
   GenerationalMap<InodeId, TimePoint, 3'500> entry_suspensions_;  // End times, by parent.

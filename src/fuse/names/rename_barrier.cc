@@ -50,6 +50,8 @@ Task<> RenameBarrier::PrepareDirectoryReply(ThreadPointer thread, KernelNode dir
 
 RenameBarrier::Guard RenameBarrier::BeginLookup(ThreadPointer thread,
                                                 DirectoryNodes::Location location) {
+  const TimePoint now = runtime_.GetTime();
+  thread->lookup_delay = now - thread->last_step_time.value_or(now);
   const auto lookup = running_lookups_.insert(running_lookups_.end(), std::move(location));
   return {nullptr, [this, thread = std::move(thread), lookup](void*) {
             RecordStep(thread, std::move(*lookup), runtime_.GetTime());
@@ -132,6 +134,7 @@ Task<> RenameBarrier::WaitForEarlierWalks(pid_t thread_id, KernelNode directory)
 void RenameBarrier::RecordStep(ThreadPointer thread, DirectoryNodes::Location location,
                                TimePoint time) {
   const TimePoint now = runtime_.GetTime();
+  thread->last_step_time = time;
   if (now >= time + kBarrierTimeout) return;
   if (now >= next_expiry_time_) {
     next_expiry_time_ = now + kBarrierTimeout;

@@ -36,6 +36,14 @@ class DirectoryTimeoutsTest : public CallerTest {
     GetThread(kWalker).state = kRunning;
     return timeouts_.GrantEntryTimeout(request, {parent_.id, "child"}, child_, {});
   }
+  // Returns the timeout for a lookup that follows the getattr of its parent after `step_delay`.
+  Duration ReplyToDelayedLookup(Duration step_delay) {
+    const std::shared_ptr<ThreadRecord> thread = callers_.threads.GetRecord(kWalker);
+    simulator_.Run(barrier_.PrepareDirectoryReply(thread, parent_));
+    simulator_.RunFor(step_delay);
+    const RenameBarrier::Guard lookup = barrier_.BeginLookup(thread, {parent_.id, "child"});
+    return ReplyToLookup();
+  }
   // Returns whether the getattr of `directory` may be answered after `duration`.
   bool RunWalk(KernelNode directory, Duration duration) {
     is_walk_answered_ = false;
@@ -73,6 +81,7 @@ class DirectoryTimeoutsTest : public CallerTest {
   CallerContext client_callers_{cluster_.GetClientProcess(client_), inspector_,
                                 WorkerReference(&workers_), WorkerReference(&workers_)};
   DirectoryTimeouts timeouts_{client_callers_, client_, table_, [] {}};
+  RenameBarrier barrier_{callers_, [] { return false; }, [](KernelNode) {}};
   bool is_walk_answered_ = false;
   TaskScope tasks_;
 };
@@ -91,6 +100,28 @@ TEST_F(DirectoryTimeoutsTest, WalkWaitsForAWholeTimeoutAfterADelayedThreadStores
   simulator_.RunFor(kEntryTimeout - 1ms);
   EXPECT_FALSE(is_walk_answered_);
   simulator_.RunFor(10ms);
+  EXPECT_TRUE(is_walk_answered_);
+}
+
+TEST_F(DirectoryTimeoutsTest, OnlyRepeatedlySlowStepsLengthenTheTimeout) {
+  simulator_.RunFor(2s);  // The grant gets its full lease once the shard has recorded it.
+  EXPECT_EQ(ReplyToDelayedLookup(500ms), kEntryTimeout);
+  for (int count = 0; count < 64; ++count) ReplyToDelayedLookup(8ms);
+  EXPECT_NEAR(ToSeconds(ReplyToDelayedLookup(8ms)), 0.8, 0.02);
+  for (int count = 0; count < 64; ++count) ReplyToDelayedLookup(30ms);
+  EXPECT_LE(ReplyToDelayedLookup(30ms), DirectoryTimeouts::kMaxEntryTimeout);
+  EXPECT_EQ(ReplyToDelayedLookup(1ms), kEntryTimeout);
+}
+
+TEST_F(DirectoryTimeoutsTest, WalkWaitsForALongTimeoutThatAShortOneHasFollowed) {
+  for (int count = 0; count < 16; ++count) ReplyToDelayedLookup(20ms);
+  const Duration timeout = ReplyToDelayedLookup(20ms);
+  ASSERT_GT(timeout, 1s);
+  ASSERT_EQ(ReplyToDelayedLookup(0s), kEntryTimeout);
+  GetThread(kWalker).state = kSleeping;
+  ASSERT_OK(simulator_.Run(RenamePath(other_, "/parent/child", "/sibling/moved")));
+  EXPECT_FALSE(RunWalk(parent_, timeout - 100ms));
+  simulator_.RunFor(200ms);
   EXPECT_TRUE(is_walk_answered_);
 }
 
