@@ -2,17 +2,19 @@
 
 import math
 import re
+from collections import Counter
 from collections.abc import Iterator, Sequence
 from dataclasses import dataclass, replace
 from functools import cached_property
 
 from checker.audit.events import Entries, Event
-from checker.audit.tree_model import SCRATCH_DIRECTORY
+from checker.audit.tree_model import SCRATCH_DIRECTORY, SHARED_TREE
 
 QUOTA_BYTES = 8 << 20
 MAX_RESERVED_FRACTION = 0.04
 EVICTION_ERRORS = {"EIO", "ENOTCONN", "ECONNABORTED"}
 DELETED_SNAPSHOT_ERRORS = {"ENOENT", "ESTALE"}
+MOVE_RACE_ERRORS = {"ENOENT", "ENOTDIR", "EEXIST", "EINVAL", "ENOTEMPTY", "ESTALE"}
 SPACE_TAKING_CALLS = ("pwrite", "append", "copy", "fallocate")
 MIN_FAILED_CREATION_NS = 45e9  # `snapshot create` starts attempts for that long.
 
@@ -102,6 +104,8 @@ def check_errors(events: Sequence[Event]) -> Iterator[str]:
             )
         if event.kind == "snapshot_scan" and event.error in DELETED_SNAPSHOT_ERRORS:
             return not lifetimes[event.name].must_exist_during(event)
+        if event.kind == "move":
+            return event.error in MOVE_RACE_ERRORS
         if event.kind == "create":
             return event.end_ns - event.start_ns >= MIN_FAILED_CREATION_NS
         if event.error == "ENOSPC" and event.call.startswith(SPACE_TAKING_CALLS):
@@ -222,6 +226,19 @@ def check_snapshot_listings(events: Sequence[Event]) -> Iterator[str]:
                 yield f"the listing lacks the snapshot {name}: {listing}"
 
 
+def check_shared_tree(events: Sequence[Event]) -> Iterator[str]:
+    """Renames and exchanges are atomic, so each inode has exactly one name at every instant."""
+    expected: Counter[str | None] | None = None
+    for scan in select_events(events, "shared_scan", "snapshot_scan"):
+        actual = Counter(
+            text for path, text in scan.entries.items() if path.startswith(f"{SHARED_TREE}/")
+        )
+        if expected is None:
+            expected = actual if scan.kind == "shared_scan" else None
+        elif scan.error is None and actual != expected:
+            yield f"missing={expected - actual} repeated={actual - expected}: {scan}"
+
+
 def check_user_quota(events: Sequence[Event]) -> Iterator[str]:
     for write in select_events(events, "quota_write"):
         usage = write.index + write.byte_count
@@ -248,5 +265,6 @@ def check_record(recorded_events: Sequence[Event]) -> Iterator[str]:
         yield from replay_tree([event for event in tree_events if event.name == name], states)
     yield from check_snapshots(events, states_by_tree)
     yield from check_snapshot_listings(events)
+    yield from check_shared_tree(events)
     yield from check_user_quota(events)
     yield from check_lock_fencing(events)

@@ -20,6 +20,8 @@ class Event:
     change          a tree       `entries`: those that the call must change
     read            a tree       `entries`: some paths
     scan            a tree       `entries`: all paths
+    shared_scan                  `entries` of the shared tree, while nothing moves them
+    move                         Of an entry of the shared tree
     create, delete  a snapshot
     snapshot_scan   a snapshot   `entries` of all trees, and their `times`; after an error, some
     snapshot_copy   a snapshot   `entries` of the result of `copy-tree`

@@ -11,6 +11,7 @@ from pathlib import Path
 from checker.audit.events import Entries
 
 XATTR_NAME = "user.audit"
+SHARED_TREE = "shared"  # Several processes move its entries at once, so it has no model.
 SCRATCH_DIRECTORY = "scratch"  # In each tree. It is excluded from snapshots.
 
 

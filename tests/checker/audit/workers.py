@@ -18,9 +18,18 @@ from pathlib import Path
 from checker.audit.checks import QUOTA_BYTES
 from checker.audit.events import Entries, Event, record_event
 from checker.audit.tree_calls import STAGING_DIRECTORY, CallPlanner
-from checker.audit.tree_model import Inode, Tree, describe_model, read_inode, scan_directory
+from checker.audit.tree_model import (
+    SHARED_TREE,
+    XATTR_NAME,
+    Inode,
+    Tree,
+    describe_model,
+    read_inode,
+    scan_directory,
+)
 from epochfs import Client
 from harness import Cluster
+from harness.system_calls import RENAME_EXCHANGE, RENAME_NOREPLACE, renameat2
 from harness.waiting import DEFAULT_TIMEOUT_S
 
 TREES_DIRECTORY = "trees"
@@ -28,6 +37,7 @@ QUOTA_UID = 61003
 QUOTA_FILE_COUNT = 8
 KEPT_SNAPSHOT_COUNT = 3  # Of each process that creates them.
 DELETION_THREAD_COUNT = 16
+SHARED_ENTRY_COUNT = 40
 LOCK_SLOT_SIZE = 32
 HOT_FILE_SIZE = 8 << 20
 HOT_READER_COUNT = 24
@@ -121,6 +131,43 @@ class Workload:
             # A component may have become a file, or a dangling link.
             with suppress(FileNotFoundError, NotADirectoryError):
                 event.entries[path] = read_inode(real_path).format_description()
+
+    def create_shared_tree(self) -> None:
+        root = self.stable_mounts[0] / TREES_DIRECTORY / SHARED_TREE
+        root.mkdir()
+        for index in range(SHARED_ENTRY_COUNT):
+            if index % 5:
+                (root / str(index)).touch()
+            else:
+                (root / str(index)).mkdir()
+            os.setxattr(root / str(index), XATTR_NAME, str(index).encode())
+        self.scan_shared_tree()
+
+    def scan_shared_tree(self) -> None:
+        with self._record(Event("shared_scan")) as event:
+            root = self.stable_mounts[0] / TREES_DIRECTORY / SHARED_TREE
+            for path, observation in scan_directory(root, f"{SHARED_TREE}/"):
+                event.entries[path] = observation.format_description()
+
+    def move_shared_entries(self, mount: Path) -> None:
+        generator = random.Random(f"{self.seed}-{mount.name}-moves")
+
+        def choose_entry() -> Path:
+            root = mount / TREES_DIRECTORY / SHARED_TREE
+            path = root / generator.choice(os.listdir(root) or ["0"])
+            while generator.random() < 0.7 and path.is_dir() and (names := os.listdir(path)):
+                path /= generator.choice(names)
+            return path
+
+        while not self.stopped.wait(generator.uniform(0, 0.02)):
+            with self._record(Event("move", mount=mount.name)):
+                source, target = choose_entry(), choose_entry()
+                if generator.random() < 0.5:
+                    renameat2(source, target, RENAME_EXCHANGE)
+                else:
+                    parent = target if target.is_dir() else target.parent
+                    name = str(generator.randrange(SHARED_ENTRY_COUNT))
+                    renameat2(source, parent / name, RENAME_NOREPLACE)
 
     def read_hot_file(self) -> None:
         """Replace one file, and read it on enough library clients at once to get it relayed."""

@@ -302,12 +302,17 @@ def test_short_faults_during_snapshot_creations(cluster: Cluster) -> None:
     injector = start_cluster(cluster, EPOCHFS)
     workload, _ = prepare_workload(injector)
     fault_types = [row for row in (*PROCESS_FAULTS, *LINK_FAULTS) if row[1] == "metadata"]
-    with run_processes(
-        [*list_tree_workers(workload, TREE_COUNT), workload.create_snapshots], workload.stopped
-    ):
+    workload.create_shared_tree()
+    workers: list[Callable[[], None]] = [
+        *list_tree_workers(workload, ACTIVE_TREE_COUNT),
+        *(partial(workload.move_shared_entries, mount) for mount in workload.stable_mounts),
+        workload.create_snapshots,
+    ]
+    with run_processes(workers, workload.stopped):
         for fault_type in injector.random.sample(2 * fault_types, 2 * len(fault_types)):
             injector.run_short_fault(*fault_type)
         injector.wait_until_healthy()
+    workload.scan_shared_tree()
     log_text = "".join(path.read_text() for path in cluster.log_directory.glob("metadata-*.log"))
     failed_attempt_count = log_text.count("an attempt to create snapshot")
     print(f"failed_attempt_count={failed_attempt_count}")

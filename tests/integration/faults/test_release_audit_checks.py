@@ -8,7 +8,7 @@ import pytest
 from checker.audit.checks import QUOTA_BYTES, check_record
 from checker.audit.events import Entries, Event
 
-SNAPSHOT: Entries = {"0/a": "2", "1/b": "1"}
+SNAPSHOT: Entries = {"0/a": "2", "1/b": "1", "shared/new": "1"}
 TIMES = {"0/a": "5"}
 
 # By label: a call on tree 1 lies between two calls on tree 0, all during a snapshot's creation.
@@ -37,6 +37,8 @@ VALID_EVENTS = {
     "no_space": Event("change", "0", "stable", "pwrite c", 61, 62, "ENOSPC", {"c": "5"}),
     "full_scan": Event("scan", "0", "stable", "", 63, 64, entries={"c": "4"}),
     "scratch": Event("change", "1", "stable", "", 1, 2, entries={"scratch/d": "1"}),
+    "shared": Event("shared_scan", entries={"shared/old": "1"}),
+    "move": Event("move", error="ENOENT"),
     "admitted": Event("quota_write", index=QUOTA_BYTES - 1, byte_count=1),
     "refused": Event("quota_write", error="EDQUOT", index=QUOTA_BYTES - 1, byte_count=1),
     "lock": Event("lock_write", "token", "stable", "", 1, 2),
@@ -79,6 +81,9 @@ def test_valid_record_has_no_violation() -> None:
         ("deleted", {"entries": {"0/a": "2"}}, "a deleted snapshot was readable"),
         ("listing", {"entries": {}}, "lacks the snapshot"),
         ("last_listing", {"entries": {"daily": None}}, "has the deleted snapshot"),
+        ("snapshot", {"entries": SNAPSHOT | {"shared/old": "1"}}, "repeated=Counter({'1': 1})"),
+        ("snapshot", {"entries": {"0/a": "2", "1/b": "1"}}, "missing=Counter({'1': 1})"),
+        ("move", {"error": "EIO"}, "unexpected error"),
         ("admitted", {"byte_count": 2}, "exceeds the quota"),
         ("refused", {"index": QUOTA_BYTES * 95 // 100}, "EDQUOT at usage"),
         ("slots", {"entries": {"0": "other"}}, "was overwritten"),
