@@ -55,6 +55,21 @@ At first, a silence was stored only once the next poll was overdue, after 3 or 4
 
 Now all six delays of `FailoverDoesNotRestartTheTimersOfADeadClient`, 1 to 11 s, stay below 15 s.
 
+### Two failovers
+
+Each failover still added about 1 s, and one after the end of the lease 2.5 s more. `TwoFailoversDoNotRestartTheTimersOfADeadClient` has 36 timings, of killed and of silent servers.
+
+| Change | Gain of one failover, by its arithmetic |
+| --- | --- |
+| With a stored silence, the outage counts from the old server's last journal write instead of the end of its lease. A renewal would have needed such a write | 0.8 s |
+| The stored value includes the current tick | Up to 0.5 s |
+| It goes up to 11.5 s instead of 10 s | Up to 1.5 s, in the last 2 s |
+
+Together they took the timings of 15 s or more from 13 to 3, and the longest from 17.7 to 16.2 s. With killed servers, the longest is 14.5 s instead of 16.0 s.
+
+**The rest is inherent.** No shard can tell a dead client from one that finds no server. If outages counted beyond the lease, a series of them would evict every client, so the last 2 s of
+the 12 must be seconds with a server. Two silent failures within those add 2 s each. Likewise, before a silence is stored, the client may have renewed until the old lease ended.
+
 ## Open files
 
 A mount's kernel serves the pages and the size of an open file without a request, for the whole lease. So a write to any file from before the takeover waited 12 s for a dead mount.
@@ -88,7 +103,14 @@ A file that eight clients hold therefore gets one row for all mounts.
 
 ## Limits
 
-A write still waits for a dead mount that never used its file if the file was created in the last 2 s before the fault, or lies inside that mount's range. Nothing that
-is written in the background can tell those from the files that the mount opened in its last 100 ms.
+A write still waits for a dead mount that never used its file if the file was created in the last 2 s before the fault, or lies inside that mount's range. That is inherent in opens that need no commit.
+Take two runs in which the mount opens such a file just before the fault, or does not: their journals are equal, so the successor must act alike in both. In the first, the
+kernel may serve the file's pages and size until the lease ends, so an earlier write would give a stale read. Each way out pays on every open, or gives that up:
+
+| Option | Cost |
+| --- | --- |
+| Each open waits for its record | A commit for each file that the main job verifies |
+| A shorter window of recent files, or a smaller margin | The same for each open outside it. The case gets rarer, but stays |
+| The kernel's caches end 1.5 s after the last confirmation | A cached size cannot be dropped, and a killed mount drops nothing |
 
 The sessions of 0.2.0, and all sessions at feature level 1, still delay every change.

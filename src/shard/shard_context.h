@@ -35,6 +35,7 @@ struct ShardContext {
   std::function<Task<>()> wait_for_checkpoint;
   // No earlier writer has completed a transaction for a request that was sent after this time.
   TimePoint previous_lease_end_time;
+  TimePoint previous_write_time;  // No earlier writer has sent a journal batch after this time.
 
   const ClusterMap& map() const { return map_follower.map(); }
 

@@ -35,7 +35,7 @@ Task<> SessionMonitor::Run() {
     if (sessions_.sessions().empty()) continue;
     std::ignore = co_await shard_.store.Execute([this](Transaction& transaction) {
       for (const auto& [instance_id, session] : sessions_.sessions())
-        sessions_.StoreSilence(transaction, *session);
+        sessions_.StoreSilence(transaction, *session, kTickInterval);
       return Status{};
     });
 

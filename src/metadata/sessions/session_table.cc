@@ -24,6 +24,8 @@ constexpr Duration kMinStoredSilence = 3s;
 constexpr Duration kMinStoredPassiveSilence = 4s;
 // For a session that has a stream or a lock, or that another client waits for.
 constexpr Duration kMinStoredBlockingSilence = 1s;
+// Below the eviction timeout, so that a successor serves for two ticks before it evicts a client.
+constexpr Duration kMaxStoredSilence = kSessionLease + 1500ms;
 // How much of the time without a server counts toward an eviction. After a longer outage, a client
 // still has the duration of a lease to reconnect.
 constexpr Duration kMaxCountedOutage = 2s;
@@ -48,6 +50,16 @@ Duration DecodeSilence(std::string_view flags) {
     return {};
   }
   return std::chrono::milliseconds(silence_ms);
+}
+
+// Returns the silence of a restored session. An outage never counts beyond the end of the lease, so
+// the last seconds before an eviction are always ones in which the shard has a server.
+Duration AddOutage(const ShardContext& shard, Duration stored_silence) {
+  // With a stored silence, a renewal would have needed a journal batch.
+  const TimePoint start_time =
+      stored_silence > 0s ? shard.previous_write_time : shard.previous_lease_end_time;
+  const Duration outage = std::min(shard.runtime.GetTime() - start_time, kMaxCountedOutage);
+  return std::max(stored_silence, std::min(stored_silence + outage, kSessionLease));
 }
 
 Duration GetMinStoredSilence(Session& session) {
@@ -96,9 +108,7 @@ Task<Status> SessionTable::LoadSessions() {
         session.is_established = !flags.contains(kUnestablishedFlag);
         session.is_durably_established = session.is_established;
         const Duration stored_silence = DecodeSilence(flags);
-        const Duration outage =
-            std::min(shard_.runtime.GetTime() - shard_.previous_lease_end_time, kMaxCountedOutage);
-        StartLease(session, std::min(stored_silence + outage, kSessionLease));
+        StartLease(session, AddOutage(shard_, stored_silence));
         if (stored_silence > 0s) session.stored_silence = stored_silence;
         capabilities_.reconnect_window().AddHolder(session.instance_id(), !is_library);
         capabilities_.SetOpenFilesUnknown(session.grants, true);
@@ -225,13 +235,14 @@ void SessionTable::RenewLease(Transaction& transaction, Session& session) const 
   transaction.OnCommit([this, &session] { StartLease(session); });
 }
 
-void SessionTable::StoreSilence(Transaction& transaction, Session& session) const {
-  const Duration silence =
-      std::min({session.idle_duration,
-                shard_.runtime.GetTime() - (session.lease_expiry - kSessionLease), kSessionLease});
-  if (silence < GetMinStoredSilence(session) || silence <= session.stored_silence ||
-      !session.is_durably_established || !session.grants.confirms_writer ||
-      !transaction.ReserveOptionalSpace()) {
+void SessionTable::StoreSilence(Transaction& transaction, Session& session,
+                                Duration tick_duration) const {
+  const Duration silence = std::min(
+      {session.idle_duration + tick_duration,
+       shard_.runtime.GetTime() - (session.lease_expiry - kSessionLease), kMaxStoredSilence});
+  if (std::min(silence, session.idle_duration) < GetMinStoredSilence(session) ||
+      silence <= session.stored_silence || !session.is_durably_established ||
+      !session.grants.confirms_writer || !transaction.ReserveOptionalSpace()) {
     return;
   }
   transaction.Put(

@@ -41,7 +41,8 @@ class SessionTable {
   void RenewLease(Transaction& transaction, Session& session) const;
   // Journals how long a client has been silent if it is overdue or may delay another one, so that a
   // successor does not start its lease and its eviction timer again. Does nothing without space.
-  void StoreSilence(Transaction& transaction, Session& session) const;
+  // `tick_duration` has passed, but is not yet part of the session's idle_duration.
+  void StoreSilence(Transaction& transaction, Session& session, Duration tick_duration) const;
   // Ends all but the write grants. Requires that the client has stopped using them.
   void ExpireSession(Session& session);
   // The same for a client that has only missed its lease. It may still return, so no file that it

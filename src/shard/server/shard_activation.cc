@@ -127,7 +127,7 @@ Task<> ShardActivation::CheckStorageReachability() {
 
 Task<> ShardActivation::WaitForLeaseEnd(PreviousWriter previous_writer) {
   Runtime& runtime = server_.runtime;
-  previous_lease_end_time_ = previous_writer.lease_start_time;
+  previous_lease_end_time_ = previous_write_time_ = previous_writer.lease_start_time;
   if (previous_writer.instance_id == InstanceId{}) co_return;
   previous_lease_end_time_ += kLeaseWaitDuration;
   const auto get_remaining_duration = [&] {
@@ -178,7 +178,8 @@ Task<Status> ShardActivation::Serve() {
       .split_options = server_.options.split,
       .journal_manifest = manifest_,
       .wait_for_checkpoint = std::bind_front(&Checkpointer::WaitForCheckpoint, &checkpointer),
-      .previous_lease_end_time = previous_lease_end_time_};
+      .previous_lease_end_time = previous_lease_end_time_,
+      .previous_write_time = previous_write_time_};
   const std::unique_ptr<ShardServices> services = server_.application.create_services(context);
   services_ = services.get();
   const absl::Cleanup clear_services = [this] { services_ = nullptr; };

@@ -40,7 +40,7 @@ class ShardActivation {
   Task<> MeasureCatchUpStall();
   // Keeps reaches_storage_ current during a long takeover.
   Task<> CheckStorageReachability();
-  // Sets previous_lease_end_time_.
+  // Sets previous_lease_end_time_ and previous_write_time_.
   Task<> WaitForLeaseEnd(PreviousWriter previous_writer);
   Task<Status> Serve();
   void RecordStepEnd(std::string_view step_name);
@@ -57,6 +57,7 @@ class ShardActivation {
   Duration catch_up_stall_{};  // Since the last read of the journal or the checkpoint.
   bool reaches_storage_ = true;
   TimePoint previous_lease_end_time_;
+  TimePoint previous_write_time_;
   std::string step_durations_;  // Of the takeover, for the log.
   TimePoint step_start_time_ = start_time_;
   bool are_earlier_leases_over_ = false;

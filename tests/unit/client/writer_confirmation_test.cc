@@ -201,6 +201,41 @@ TEST_P(WriterConfirmationTest, FailoverDoesNotRestartTheTimersOfADeadClient) {
   EXPECT_LT(total_s, 15);
 }
 
+// The second failover follows the first as closely as it can, or after a delay.
+TEST_P(WriterConfirmationTest, TwoFailoversDoNotRestartTheTimersOfADeadClient) {
+  for (const bool is_silent : {false, true}) {
+    for (const Duration gap : {500ms, 2000ms, 5000ms}) {
+      NamespaceFixture fixture({.shard_count = 1, .metadata_server_count = 4}, {}, /*seed=*/1,
+                               /*client_count=*/1);
+      Simulator& simulator = fixture.simulator();
+      Client& dead_client = fixture.cluster().AddClient({.mount_point = "/mnt"});
+      ASSERT_OK(simulator.Run(WriteFile(dead_client, "/file", "old")));
+      const auto file = simulator.Run(OpenFileHandle(dead_client, "/file", O_WRONLY));
+      ASSERT_OK(file);
+      simulator.RunFor(3s);
+      ASSERT_OK(simulator.Run(dead_client.Write(*file, 0, Bytes::Copy("new"))));
+      fixture.cluster().CrashClient(dead_client);
+      const Duration start_time = simulator.elapsed();
+      TaskScope faults;
+      faults.Spawn([&]() -> Task<> {
+        for (const Duration delay : {Duration(300ms + 2s * GetParam()), gap}) {
+          co_await simulator.driver().Sleep(delay);
+          const uint64_t takeover_count = simulator.GetTracePointCount("shard.serving");
+          SimulatedProcess& server = fixture.cluster().GetActiveServer(ShardId{0});
+          is_silent ? server.CutPower() : server.Crash();
+          while (simulator.GetTracePointCount("shard.serving") == takeover_count)
+            co_await simulator.driver().Sleep(50ms);
+        }
+      });
+      ASSERT_OK(simulator.Run(WriteFile(fixture.DrawClient(), "/file", "replacement")));
+      // A silent outage does not count before the first stored silence, or after the lease.
+      const bool is_outage_uncounted = is_silent && (GetParam() == 0 || GetParam() == 5);
+      EXPECT_LT(ToSeconds(simulator.elapsed() - start_time), is_outage_uncounted ? 16.5 : 15)
+          << "is_silent=" << is_silent << " gap_ms=" << gap / 1ms;
+    }
+  }
+}
+
 // The reader has only a cache grant. Its session is passive or polls, depending on the parameter.
 TEST_P(WriterConfirmationTest, CallWaitsForADeadClientForAtMostFifteenSecondsThroughAFailover) {
   simulator_.RunFor(2s + 400ms * GetParam());
