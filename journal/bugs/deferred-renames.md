@@ -1,4 +1,4 @@
-# A directory's rename held up its mount's other renames
+# A rename held up its mount's other renames
 
 ## Problem
 
@@ -24,7 +24,22 @@ restarts the call. The first permission check of that path walk waits for the sh
 The kernel restarts only once, and only in a system call. So a thread that may already have restarted waits under the lock as before, and so does one
 whose call the mount cannot read, such as the NFS server's.
 
+## Dead clients and participants
+
+A rename also kept the lock for 12 s if a dead client had cached one of its names, and through the failover of a shard that it changes. The rule now covers every wait before
+the commit: after 500 ms the shard cancels the attempt, and journals the deferral as its response. The restarted call waits in `WaitForRename`, which revokes and prepares
+like the rename, and then aborts. It is a method of its own, because a server of 0.2.0 would ignore a flag and rename.
+
+A file's rename within its directory is not deferred. It does not take that lock, and it is the main job's, whose cost in an overload would triple.
+
+**The shard's part was not enough.** The kernel looks up both names under the lock, and a lookup waits for the file's writer. So such a lookup is deferred too, once a lookup without
+attributes has shown a regular file that is not open on this mount. `ESTALE` unhashes the kernel's entry, which would show a directory or an open file as deleted.
+
 ## What remains
 
-A shard that stops between the two exchanges of one rename, a few milliseconds apart, still delays it under the lock: the rename has committed, and
-may not return before every shard has its time. A rename that waits for something it does change, such as a dead client's file, keeps the lock too.
+| Wait under the lock | Why |
+| --- | --- |
+| The failover of the source directory's shard | The rename may have committed there, so the call can neither restart nor return |
+| The failover of a shard that stops between the two clock exchanges, a few milliseconds apart | The rename has committed. A restart would give `ENOENT`, and a return would let that shard record a later change with the old path. Publishing a future time before the commit does not work: the responses carry it back, so the commit's time exceeds it |
+| A second dead client, or any wait in a thread's first rename within 10 minutes of a restarted call | The kernel restarts a call only once |
+| A dead client's page grant on a file that this mount has open | See above |

@@ -77,6 +77,13 @@ Task<Result<pb::Attributes>> Client::Lookup(const Credentials& caller, InodeId p
   });
 }
 
+Task<Result<InodeId>> Client::FindRegularFile(const Credentials& caller, InodeId parent,
+                                              std::string_view name) {
+  return supervisor_->RunRepeatableQuery([=, &caller](ClientInstance& instance) {
+    return instance.namespace_reader().FindRegularFile(caller, parent, name);
+  });
+}
+
 Task<Result<pb::Attributes>> Client::GetAttributes(InodeId inode, Freshness freshness,
                                                    uint32_t uid) {
   return supervisor_->RunRepeatableQuery([=](ClientInstance& instance) {
@@ -222,13 +229,13 @@ Task<Status> Client::Exchange(const Credentials& caller, InodeId parent, std::st
                       "RENAME_EXCHANGE needs feature level 2; run `epochfs cluster upgrade`");
 }
 
-Task<Status> Client::WaitForShards(InodeId parent, uint32_t uid) {
-  return supervisor_->RunRepeatableQuery([=](ClientInstance& instance) -> Task<Status> {
-    auto request = MakeUserRequest<pb::EmptyRequest>(uid);
-    CO_RETURN_IF_ERROR(co_await instance.sessions().GetSession(parent).Query(
-        metadata_methods::kWaitForShards, request));
-    co_return {};
-  });
+Task<Status> Client::WaitForRename(const Credentials& caller, InodeId parent, std::string_view name,
+                                   InodeId new_parent, std::string_view new_name,
+                                   bool is_exchange) {
+  auto request =
+      MakeRenameRequest(caller, parent, name, new_parent, new_name, /*is_deferrable=*/false);
+  request.set_is_exchange(is_exchange);
+  return MutateNamespace(*supervisor_, &NamespaceWriter::WaitForRename, std::move(request));
 }
 
 Task<Result<pb::Attributes>> Client::SetAttributes(const Credentials& caller, InodeId inode,

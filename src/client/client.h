@@ -61,6 +61,9 @@ class Client {
   Task<Result<pb::Attributes>> Lookup(const Credentials& caller, InodeId parent,
                                       std::string_view name,
                                       Freshness freshness = Freshness::kExact);
+  // Unlike Lookup, it waits for no writer of the file. Returns 0 unless `name` is a regular file.
+  Task<Result<InodeId>> FindRegularFile(const Credentials& caller, InodeId parent,
+                                        std::string_view name);
   // Here and below, `uid` names the user in the load report. By default it is the inode's last
   // user.
   Task<Result<pb::Attributes>> GetAttributes(InodeId inode, Freshness freshness = Freshness::kExact,
@@ -115,15 +118,17 @@ class Client {
   // With an `expected_inode`, these fail with kStale rather than remove or replace anything else.
   Task<Status> RemoveDirectory(const Credentials& caller, InodeId parent, std::string_view name,
                                InodeId expected_inode = {});
-  // If `is_deferrable`, the rename of a directory fails with kWouldBlock rather than wait long for
-  // a shard that it does not change. WaitForShards(parent) returns once all of those respond.
+  // If `is_deferrable`, it fails with kWouldBlock and without an effect, rather than wait long for
+  // a client or for another shard than that of `parent`. WaitForRename waits for those.
   Task<Status> Rename(const Credentials& caller, InodeId parent, std::string_view name,
                       InodeId new_parent, std::string_view new_name, bool is_no_replace = false,
                       InodeId expected_inode = {}, bool is_deferrable = false);
   // Swaps the inodes of two existing names. Fails with kInvalidArgument below feature level 2.
   Task<Status> Exchange(const Credentials& caller, InodeId parent, std::string_view name,
                         InodeId new_parent, std::string_view new_name, bool is_deferrable = false);
-  Task<Status> WaitForShards(InodeId parent, uint32_t uid);
+  Task<Status> WaitForRename(const Credentials& caller, InodeId parent, std::string_view name,
+                             InodeId new_parent, std::string_view new_name,
+                             bool is_exchange = false);
   // With a `file` that is open for writing, a size change or a hole needs no write permission.
   Task<Result<pb::Attributes>> SetAttributes(const Credentials& caller, InodeId inode,
                                              const pb::AttributeChanges& changes,

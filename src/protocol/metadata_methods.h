@@ -31,7 +31,10 @@ inline constexpr Method<pb::EmptyRequest, pb::EmptyResponse> kConfirmWriter{
     {306, "ConfirmWriter", kCallers, Priority::kUrgent}};
 
 // Queries.
-// See pb::RenameResponse::is_deferred.
+// Waits for all that the rename or exchange would wait for before its commit, and has no effect.
+inline constexpr Method<pb::RenameRequest, pb::EmptyResponse> kWaitForRename{
+    {308, "WaitForRename", kCallers}};
+// Its predecessor in release 0.2.0, which waits only for the other shards' clocks.
 inline constexpr Method<pb::EmptyRequest, pb::EmptyResponse> kWaitForShards{
     {309, "WaitForShards", kCallers}};
 inline constexpr Method<pb::LookupRequest, pb::EntryResponse> kLookup{{310, "Lookup", kCallers}};

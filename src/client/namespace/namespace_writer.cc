@@ -79,18 +79,40 @@ Task<Status> NamespaceWriter::Remove(pb::RemoveRequest request) {
   co_return co_await SendToPartition(request, send);
 }
 
-Task<Status> NamespaceWriter::Rename(pb::RenameRequest request) {
+template <typename Sender>
+Task<Status> NamespaceWriter::SendToPartitions(pb::RenameRequest& request, Sender send) {
   const uint64_t new_directory = request.new_parent();
-  const auto send = [&](const EntryName& source) -> Task<Status> {
+  const auto send_from_source = [&](const EntryName& source) -> Task<Status> {
     CO_ASSIGN_OR_RETURN(const EntryName destination,
                         MakeEntryName(new_directory, request.new_name()));
     request.set_new_parent(ToInteger(destination.directory->id));
-    const Status status = co_await SendRename(request, source, destination);
+    const Status status = co_await send(source, destination);
     if (HasErrorCode(status, ErrorCode::kMoved) && destination.directory != source.directory)
       co_await reader_.RefreshSplits(*destination.directory, destination.name, GetUid(request));
     co_return status;
   };
-  co_return co_await SendToPartition(request, send);
+  co_return co_await SendToPartition(request, send_from_source);
+}
+
+Task<Status> NamespaceWriter::Rename(pb::RenameRequest request) {
+  co_return co_await SendToPartitions(request,
+                                      [&](const EntryName& source, const EntryName& destination) {
+                                        return SendRename(request, source, destination);
+                                      });
+}
+
+Task<Status> NamespaceWriter::WaitForRename(pb::RenameRequest request) {
+  const auto send = [&](const EntryName& source, const EntryName&) -> Task<Status> {
+    ShardSession& session = sessions_.GetSession(source.directory->id);
+    auto reply = co_await session.Query(metadata_methods::kWaitForRename, request);
+    if (HasErrorCode(reply, ErrorCode::kUnsupported)) {
+      auto old_request = MakeUserRequest<pb::EmptyRequest>(GetUid(request));
+      reply = co_await session.Query(metadata_methods::kWaitForShards, old_request);
+    }
+    CO_RETURN_IF_ERROR(reply);
+    co_return {};
+  };
+  co_return co_await SendToPartitions(request, send);
 }
 
 Task<Status> NamespaceWriter::SendRename(pb::RenameRequest& request, const EntryName& source,
@@ -107,8 +129,7 @@ Task<Status> NamespaceWriter::SendRename(pb::RenameRequest& request, const Entry
       request.is_exchange() ? metadata_methods::kExchange : metadata_methods::kRename;
   CO_ASSIGN_OR_RETURN(const auto reply, co_await mutation.Send(method, request));
   if (reply.message.is_deferred()) {
-    co_return MakeError(ErrorCode::kWouldBlock, "the rename of name={:?} would wait for a shard",
-                        source.name);
+    co_return MakeError(ErrorCode::kWouldBlock, "the rename of name={:?} would wait", source.name);
   }
   if (reply.message.is_unchanged()) co_return {};
   cache_.ApplyEntryChange(*source.directory, source.name, reply.message.exchanged_entry(),

@@ -29,6 +29,7 @@ class NamespaceWriter {
   Task<Result<pb::Attributes>> Link(pb::LinkRequest request);
   Task<Status> Remove(pb::RemoveRequest request);
   Task<Status> Rename(pb::RenameRequest request);
+  Task<Status> WaitForRename(pb::RenameRequest request);
   Task<Result<pb::Attributes>> SetAttributes(pb::SetAttributesRequest request);
   Task<Status> SetXattr(pb::SetXattrRequest request);
 
@@ -36,6 +37,9 @@ class NamespaceWriter {
   // Awaits `send(entry)` with `request` addressed to the partition of its name, again after kMoved.
   template <typename Request, typename Sender>
   std::invoke_result_t<Sender, const EntryName&> SendToPartition(Request& request, Sender send);
+  // The same for both names of a rename, with `send(source, destination)`.
+  template <typename Sender>
+  Task<Status> SendToPartitions(pb::RenameRequest& request, Sender send);
   // `entry` is null for an unnamed file.
   Task<Result<CreatedInode>> SendCreate(pb::CreateRequest& request, const EntryName* entry);
   Task<Status> SendRename(pb::RenameRequest& request, const EntryName& source,

@@ -21,7 +21,7 @@ bool ThreadRecord::IsRestarted(TimePoint now) const {
 }
 
 bool ThreadRecord::NeedsHandler(TimePoint now) const {
-  return deferred_rename_parent || create_conflict || outdated_ancestor.id != 0 ||
+  return deferred_rename || create_conflict || outdated_ancestor.id != 0 ||
          trace.former_parent.node_id != 0 || !removed_name_.empty() || IsRestarted(now);
 }
 

@@ -46,6 +46,15 @@ class ThreadRecord {
     uint64_t max_request_count = UINT64_MAX;
   };
 
+  // See deferred_rename.h.
+  struct DeferredRename {
+    InodeId parent{};
+    std::string name;
+    InodeId new_parent{};  // 0 if the lookup of `name` was deferred.
+    std::string new_name;
+    bool is_exchange = false;
+  };
+
   explicit ThreadRecord(pid_t thread_id) : thread_id_(thread_id) {}
 
   pid_t thread_id() const { return thread_id_; }
@@ -76,9 +85,9 @@ class ThreadRecord {
 
   RequestTrace trace;
   std::unique_ptr<CreateConflict> create_conflict;
-  std::optional<size_t> stale_change_hash;        // See restarted_change.h.
-  std::optional<InodeId> stale_open_inode;        // Set if its last open found an outdated node.
-  std::optional<InodeId> deferred_rename_parent;  // See deferred_rename.h.
+  std::unique_ptr<DeferredRename> deferred_rename;
+  std::optional<size_t> stale_change_hash;  // See restarted_change.h.
+  std::optional<InodeId> stale_open_inode;  // Set if its last open found an outdated node.
   bool has_restarted_since_open = false;
   std::weak_ptr<DirectoryStream> directory_stream;  // The last one that the thread opened.
   std::string found_directory_name;                 // Empty if its last lookup found no directory.

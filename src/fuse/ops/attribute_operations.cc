@@ -123,8 +123,7 @@ Task<bool> TryReplyToEvictedPermissionCheck(Request& request, KernelNode node,
 }
 
 Task<Status> GetAttributes(Request& request, KernelNode node, fuse_file_info* file_info) {
-  if (request.thread().deferred_rename_parent)
-    co_await WaitForDeferredRename(request, request.client());
+  if (request.thread().deferred_rename) co_await WaitForDeferredRename(request, request.client());
   CO_RETURN_IF_ERROR(co_await DirectoryMover::CheckNotFormerParent(request, node));
   std::optional<FileHandle> seeking_file;
   if (file_info == nullptr) {  // stat sends no handle.

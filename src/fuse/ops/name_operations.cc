@@ -95,7 +95,10 @@ Task<Status> LookUpName(Request& request, KernelNode parent, std::string name) {
   RecordLookupDuringListing(request, parent.inode());
   request.lookup_history().BeginLookup(parent, name, mount.reported_attributes.sequence(),
                                        request.IsRestarted());
-  auto attributes = co_await FindUsableEntry(request, parent, name);
+  auto result = co_await LookUpOrDefer(request, mount.client, mount.file_nodes, parent.inode(),
+                                       name, FindUsableEntry(request, parent, name));
+  if (!result) co_return MakeError(ErrorCode::kStale, "the rename of name={:?} is deferred", name);
+  Result<pb::Attributes>& attributes = *result;
   const std::vector<LookupHistory::Lookup> cached_sources =
       co_await mount.directory_timeouts.FindRenameSources(
           request, /*has_found_file=*/attributes && !S_ISDIR(attributes->mode()));
@@ -252,7 +255,10 @@ Task<Status> RunRemoval(Request& request, std::optional<DirectoryNodes::Location
     if (!is_same_name) nodes.RemoveLocation(target);
     if (source_node) nodes.MoveNode(*source_node, target);
   }
-  if (HasErrorCode(status, ErrorCode::kStale) && !is_restarted) thread.RecordRemoval(target.second);
+  // A file replaces no directory, so its deferred rename needs no private node.
+  const bool is_deferred_file = thread.deferred_rename && !source_node;
+  if (HasErrorCode(status, ErrorCode::kStale) && !is_restarted && !is_deferred_file)
+    thread.RecordRemoval(target.second);
   co_return status;
 }
 
@@ -288,7 +294,10 @@ Task<Status> ExchangeEntries(Request& request, DirectoryNodes::Location first,
   };
   const Result<RenameBarrier::Guard> barrier = co_await request.mount().rename_barrier.RunRename(
       request.shared_thread(), {first, second},
-      RenameOrDefer(request, parent, may_restart, exchange));
+      RenameOrDefer(request,
+                    {parent, first.second, KernelNode(second.first).inode(), second.second,
+                     /*is_exchange=*/true},
+                    may_restart, exchange));
   CO_RETURN_IF_ERROR(barrier);
   timeouts.RecordExchange(first, second);
   if (!request.Reply(fuse_reply_err, 0)) co_return {};
@@ -308,9 +317,13 @@ Task<Status> RenameEntry(Request& request, KernelNode parent, std::string name,
   if ((flags & ~RENAME_NOREPLACE) != 0) {
     co_return MakeError(ErrorCode::kInvalidArgument, "unsupported rename flags={:#x}", flags);
   }
-  const bool may_restart = !request.thread().MayBeRestarted();
+  // The rename of a file within its directory locks only that directory, like any other change.
+  const bool may_defer =
+      !request.thread().MayBeRestarted() &&
+      (parent.id != new_parent.id || request.mount().directory_nodes.FindNode({parent.id, name}));
   const auto rename = [&](InodeId expected_inode) -> Task<Status> {
-    co_return co_await RenameOrDefer(request, parent.inode(), may_restart, [&](bool is_deferrable) {
+    ThreadRecord::DeferredRename names{parent.inode(), name, new_parent.inode(), new_name};
+    co_return co_await RenameOrDefer(request, std::move(names), may_defer, [&](bool is_deferrable) {
       return request.client().Rename(request.caller(), parent.inode(), name, new_parent.inode(),
                                      new_name, flags != 0, expected_inode, is_deferrable);
     });

@@ -26,6 +26,42 @@ void FillEntry(const pb::EntryTarget& target, pb::DirectoryEntry& entry) {
   entry.set_file_type(target.file_type());
 }
 
+// Plans a rename in each run of its body. That of a directory first collects the shards' clocks.
+class RenamePlanner {
+ public:
+  RenamePlanner(const ShardContext& context, const pb::RenameRequest& request)
+      : context_(context), request_(request) {}
+
+  Status Plan(OperationPlan& plan) {
+    entries_.reset();
+    if (is_deferred_) return {};
+    if (request_.is_exchange()) {
+      RETURN_IF_ERROR(context_.RequireFeatureLevel(plan.transaction(), FeatureLevel::kLevel2,
+                                                   "RENAME_EXCHANGE"));
+    }
+    ASSIGN_OR_RETURN(entries_, PlanRename(plan, request_));
+    if (!entries_ ||
+        (!S_ISDIR(entries_->destination.file_type()) && !S_ISDIR(entries_->source.file_type())))
+      return {};
+    if (!clock_status_) return plan.transaction().RetryAfter(StoreClockStatus());
+    return *clock_status_;
+  }
+  // Later plans are empty.
+  void Defer() { is_deferred_ = true; }
+
+  bool is_deferred() const { return is_deferred_; }
+  const std::optional<RenamedEntries>& entries() const { return entries_; }
+
+ private:
+  Task<> StoreClockStatus() { clock_status_ = co_await CollectClocks(context_); }
+
+  const ShardContext& context_;
+  const pb::RenameRequest& request_;
+  std::optional<RenamedEntries> entries_;
+  std::optional<Status> clock_status_;
+  bool is_deferred_ = false;
+};
+
 }  // namespace
 
 NamespaceService::NamespaceService(const ShardContext& context, InodeTable& inodes,
@@ -46,6 +82,7 @@ void NamespaceService::RegisterMethods(const ShardRoutes<NamespaceService>& rout
   routes.Add(metadata_methods::kRemove, &NamespaceService::Remove);
   routes.Add(metadata_methods::kRename, &NamespaceService::Rename);
   routes.Add(metadata_methods::kExchange, &NamespaceService::Rename);
+  routes.Add(metadata_methods::kWaitForRename, &NamespaceService::WaitForRename);
   routes.Add(metadata_methods::kWaitForShards, &NamespaceService::WaitForShards);
   routes.Add(metadata_methods::kSetAttributes, &NamespaceService::SetAttributes);
   routes.Add(metadata_methods::kAllocate, &NamespaceService::SetAttributes);
@@ -101,7 +138,7 @@ Task<Result<pb::EntryResponse>> NamespaceService::Lookup(CallContext& call,
       call, request.header(),
       [this, &request](Transaction& transaction, RequestContext& context, auto& response) {
         return reader_.Lookup(transaction, context, InodeId{request.parent()}, request.name(),
-                              response);
+                              response, request.is_entry_only());
       });
 }
 
@@ -220,33 +257,18 @@ Task<Result<pb::EmptyResponse>> NamespaceService::Remove(CallContext& call,
 Task<Result<pb::RenameResponse>> NamespaceService::Rename(CallContext& call,
                                                           pb::RenameRequest& request) {
   Coordinator coordinator = BeginOperation(call, request.parent(), request.name());
-  std::optional<RenamedEntries> entries;
-  std::optional<Status> clock_status;
-  bool is_deferred = false;
-  const auto collect_clocks = [&]() -> Task<> {
-    clock_status = co_await context_.runtime.RunWithTimeout(
-        CollectClocks(context_), request.is_deferrable() ? kRenameDeferralDelay : Duration::max());
-    is_deferred = !clock_status;
-  };
-  const auto planner = [&](OperationPlan& plan) -> Status {
-    entries.reset();
-    if (is_deferred) return {};
-    if (request.is_exchange()) {
-      RETURN_IF_ERROR(context_.RequireFeatureLevel(plan.transaction(), FeatureLevel::kLevel2,
-                                                   "RENAME_EXCHANGE"));
-    }
-    ASSIGN_OR_RETURN(entries, PlanRename(plan, request));
-    if (!entries ||
-        (!S_ISDIR(entries->destination.file_type()) && !S_ISDIR(entries->source.file_type())))
-      return {};
-    if (!clock_status) return plan.transaction().RetryAfter(collect_clocks());
-    return *clock_status;
-  };
+  RenamePlanner planner(context_, request);
+  const std::optional<RenamedEntries>& entries = planner.entries();
+  bool is_waiting = false;  // For a lock, a client or another shard, without any effect so far.
   const auto body = [&](Transaction& transaction, RequestContext& context,
                         pb::RenameResponse& response) -> Status {
-    RETURN_IF_ERROR(coordinator.Execute(transaction, context, planner, *response.mutable_header()));
+    const Result<InodeId> result =
+        coordinator.Execute(transaction, context, std::bind_front(&RenamePlanner::Plan, &planner),
+                            *response.mutable_header());
+    is_waiting = HasErrorCode(result, ErrorCode::kRetry);
+    RETURN_IF_ERROR(result);
     response.set_is_unchanged(!entries);
-    response.set_is_deferred(is_deferred);
+    response.set_is_deferred(planner.is_deferred());
     if (!entries) return {};
     pb::DirectoryEntry& entry = *response.mutable_entry();
     FillEntry(entries->destination, entry);
@@ -263,15 +285,42 @@ Task<Result<pb::RenameResponse>> NamespaceService::Rename(CallContext& call,
     }
     return {};
   };
-  CO_ASSIGN_OR_RETURN(
-      pb::RenameResponse response,
-      co_await executor_.ExecuteMutation<pb::RenameResponse>(call, request.header(), body));
+  const auto execute = [&] {
+    return executor_.ExecuteMutation<pb::RenameResponse>(call, request.header(), body);
+  };
+  const auto wait_for_deferral = [&]() -> Task<> {
+    do {
+      co_await context_.runtime.Sleep(kRenameDeferralDelay);
+    } while (!is_waiting);
+    planner.Defer();
+  };
+  std::optional<Result<pb::RenameResponse>> result;
+  if (request.is_deferrable()) result = co_await RunUntil(execute(), wait_for_deferral());
+  // A deferral is journaled like any response, so no duplicate of the request renames anything.
+  if (!result) result = co_await execute();
+  CO_ASSIGN_OR_RETURN(pb::RenameResponse response, *std::move(result));
   // Also for a journaled response, whose server may have failed at this point.
   if (S_ISDIR(response.entry().file_type()) || S_ISDIR(response.exchanged_entry().file_type())) {
     context_.runtime.ReachTracePoint("rename.directory_committed");
     CO_RETURN_IF_ERROR(co_await PublishClock(context_));
   }
   co_return response;
+}
+
+Task<Result<pb::EmptyResponse>> NamespaceService::WaitForRename(CallContext& call,
+                                                                pb::RenameRequest& request) {
+  Coordinator coordinator(context_, inodes_, steps_, decisions_);
+  RenamePlanner planner(context_, request);
+  const auto trial = co_await executor_.ExecuteQuery<pb::EmptyResponse>(
+      call, request.header(),
+      [&](Transaction& transaction, RequestContext& context, pb::EmptyResponse&) {
+        return coordinator.RunTrial(transaction, context.revocations,
+                                    std::bind_front(&RenamePlanner::Plan, &planner));
+      });
+  if (!HasErrorCode(trial, ErrorCode::kWouldBlock)) co_return trial;
+  co_return co_await executor_.ExecuteQuery<pb::EmptyResponse>(
+      call, request.header(),
+      [](Transaction&, RequestContext&, pb::EmptyResponse&) { return Status{}; });
 }
 
 Task<Result<pb::EmptyResponse>> NamespaceService::WaitForShards(CallContext& call,

@@ -40,6 +40,7 @@ class NamespaceService {
   Task<Result<pb::EntryResponse>> Link(CallContext& call, pb::LinkRequest& request);
   Task<Result<pb::EmptyResponse>> Remove(CallContext& call, pb::RemoveRequest& request);
   Task<Result<pb::RenameResponse>> Rename(CallContext& call, pb::RenameRequest& request);
+  Task<Result<pb::EmptyResponse>> WaitForRename(CallContext& call, pb::RenameRequest& request);
   Task<Result<pb::EmptyResponse>> WaitForShards(CallContext& call, const pb::EmptyRequest& request);
   Task<Result<pb::InodeResponse>> SetAttributes(CallContext& call,
                                                 pb::SetAttributesRequest& request);

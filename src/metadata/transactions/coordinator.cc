@@ -55,6 +55,13 @@ Result<pb::FeedRecord> Coordinator::ApplyPlan(Transaction& transaction, Revocati
   return std::move(record);
 }
 
+Status Coordinator::RunTrial(Transaction& transaction, RevocationSet& revocations,
+                             Planner planner) {
+  OperationPlan plan(transaction, context_.shard_id, inodes_, remote_state_);
+  RETURN_IF_ERROR(ValidatePlan(transaction, revocations, planner, plan));
+  return MakeError(ErrorCode::kWouldBlock, "the trial has ended without an effect");
+}
+
 Status Coordinator::ValidatePlan(Transaction& transaction, RevocationSet& revocations,
                                  Planner planner, OperationPlan& plan) {
   RETURN_IF_ERROR(prepare_status_);

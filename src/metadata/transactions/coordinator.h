@@ -42,6 +42,8 @@ class Coordinator {
   Result<pb::FeedRecord> ApplyPlan(
       Transaction& transaction, RevocationSet& revocations, Planner planner,
       StepExecutor::NewInodeWriter write_new_inode = StepExecutor::WriteNewInode);
+  // Waits like Execute, but then fails with kWouldBlock instead of applying the plan.
+  Status RunTrial(Transaction& transaction, RevocationSet& revocations, Planner planner);
 
  private:
   struct Attempt {

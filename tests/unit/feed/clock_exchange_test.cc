@@ -73,7 +73,7 @@ TEST_F(ClockExchangeTest, DeferredRenameHasNoEffectAndSucceedsOnceEveryShardResp
   EXPECT_ERROR(rename(), ErrorCode::kWouldBlock);
   EXPECT_OK(simulator.Run(renamer.Lookup({}, kRootInodeId, "old")));
   EXPECT_ERROR(simulator.Run(renamer.Lookup({}, kRootInodeId, "new")), ErrorCode::kNotFound);
-  ASSERT_OK(simulator.Run(renamer.WaitForShards(kRootInodeId, /*uid=*/0)));
+  ASSERT_OK(simulator.Run(renamer.WaitForRename({}, kRootInodeId, "old", kRootInodeId, "new")));
   EXPECT_OK(rename());
   CreateFile();
   EXPECT_THAT(ReadCreatedPaths(), ElementsAre("/new/directory/file"));

@@ -20,8 +20,9 @@ class DeferredRenameTest : public CallerTest {
       if (is_deferrable) co_return MakeError(ErrorCode::kWouldBlock, "is_deferrable=true");
       co_return {};
     };
-    const Status status = simulator_.Run(RenameOrDefer(request, kParent, may_restart, rename));
-    EXPECT_EQ(request.thread().deferred_rename_parent.has_value(), !status);
+    const Status status =
+        simulator_.Run(RenameOrDefer(request, {.parent = kParent}, may_restart, rename));
+    EXPECT_EQ(request.thread().deferred_rename != nullptr, !status);
     return status;
   }
 };
