@@ -59,7 +59,9 @@ answered, so it saw no network fault. The simulator's one-way partitions always 
 | One metadata server, towards all map servers, whose shard must evict a dead client | That client's file was blocked for 30.1 s | 11.8 s |
 
 Five seconds of answered pings without a heartbeat now count as a network fault, except before a starting server's first heartbeat.
-A single server that the leader cannot ping either still keeps its shards for 21.5 s, unnamed in `status`, and can evict nobody meanwhile.
+
+A single server that the leader could not ping either kept its shards for 21.5 s, unnamed in `status`, and could evict nobody meanwhile. Another server's answered ping now counts like the
+leader's own, so the same rule moves them after about 8 s. A tunnel for its heartbeats was not built: the leader also calls that server, for example to learn which clients are alive.
 
 ## A slow resolver
 

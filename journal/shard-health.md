@@ -113,6 +113,27 @@ Skipping the probe after any answer to a later call would remove most of those, 
 The 20 s that a recovery gets keep a shard with an unavailable group from going from server to server. They now apply only if the successor reaches every group that the map shows as
 readable. It pings all nodes for that, but only in a takeover of over 3 s. `ShardLeavesASuccessorThatCannotReadItsJournal` has a limit of 15 s instead of 40 s.
 
+## Faults that `status` did not name
+
+The test below found three. None stalls a call for long, so none moves a shard.
+
+| Fault | Option | Result |
+| --- | --- | --- |
+| Outages of 3 s that recur | Lower limits | Not built. Each single hiccup would change the health |
+| | A detector of flapping for each symptom | Not built |
+| | One `SymptomTracker` for each symptom, which names the third episode and stays between episodes | Chosen. It also keeps a reporter that comes and goes from making the health alternate |
+| A storage node that only clients cannot reach | A probe after each hedged request | Not built. Hedges are commonest in an overload |
+| | A probe after two late requests without a response in between, reported like a metadata server | Chosen. It never marks the node down |
+| A metadata server's slow disk | The storage nodes' rule, with a floor of 50 ms instead of 10 ms | Chosen. Compactions load only an active server's disk |
+
+Episodes must be at most 20 s apart, because the health stays `warning` that long after the last one, and `status --wait` waits for it. Packet loss has no episodes: its samples last 10 s, and both times together exceeded a test's limit for the recovery.
+
+**The first version saw only the first outage.** A client triples its probe's timeout after a slow answer, to spare a slow server, and a probe that had waited through an outage counted as one.
+The duration of the last answered call now limits that timeout.
+
+Consumers and commands got the clients' reporter and relay through `CallShard`. **That let one host move a shard:** if all file system clients have one host, any two reporters count, and the hosts of
+consumers were not counted. Each reporter's host now is. `snapshot create` at first still took 94 s, because a call counted as late only after the time for which the server may hold it.
+
 ## An independent test
 
 By a model, on real processes at a load average of 80 to 120, with the main job at 100 files/s and a writer on each shard. Each fault was held once, for 24 to 60 s.

@@ -9,6 +9,7 @@
 #include "feed/feed_methods.h"
 #include "map/map_follower.h"
 #include "map/map_service_client.h"
+#include "map/reachability/silence_reporter.h"
 #include "map/shard_call.h"
 #include "runtime/task_scope.h"
 #include "stream/storage_client.h"
@@ -83,6 +84,7 @@ class FeedClient {
   std::unique_ptr<MapServiceClient> map_service_;
   RpcClient rpc_;
   MapFollower map_follower_;
+  SilenceReporter silence_reporter_{rpc_, map_follower_};
   StorageClient storage_;
   std::map<std::pair<std::string, ShardId>, uint64_t> lease_ids_;  // Including lost leases.
   std::set<std::pair<std::string, ShardId>> renewed_leases_;       // Also those of HoldLease.

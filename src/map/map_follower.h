@@ -62,6 +62,14 @@ class MapFollower {
   // server does not answer or answers kWrongServer: that server may be the source of the long poll.
   // Calls are coalesced.
   void Refresh();
+  // Call it when that metadata server or storage node is late, or has failed a call. It only
+  // notifies the observer, which is the SilenceReporter of a process that is no server.
+  void ReportLateServer(const std::string& server_name) const {
+    if (late_server_observer_) late_server_observer_(server_name);
+  }
+  void set_late_server_observer(std::function<void(const std::string&)> observer) {
+    late_server_observer_ = std::move(observer);
+  }
 
   // Applies an update that arrived with another reply. Old epochs in it are ignored.
   void Apply(const pb::MapUpdate& update);
@@ -96,6 +104,7 @@ class MapFollower {
   MapFollowerOptions options_;
   MapHistory history_;
   std::vector<std::weak_ptr<Observer>> observers_;
+  std::function<void(const std::string&)> late_server_observer_;
   Address poll_source_;
   TimePoint next_response_deadline_;
   std::optional<TimePoint> map_service_fetch_time_;  // Set while no source has answered.

@@ -9,17 +9,27 @@ namespace {
 constexpr Duration kAttemptTimeout = 10s;
 // A silent server may also be the follower's source, so another source is asked this often.
 constexpr Duration kMapRefreshInterval = 1s;
+// Only a probe tells a server that holds a call for long from one that has not received it.
+constexpr Duration kMaxUnprobedHold = 1s;
+
+void ReportActiveServer(const MapFollower& map_follower, ShardId shard_id) {
+  map_follower.ReportLateServer(map_follower.map().FindShard(shard_id)->active().name());
+}
 
 Task<Status> FailAfterReassignment(MapFollower& map_follower, ShardId shard_id,
                                    Duration hold_duration) {
   const auto get_writer = [&] {
     return map_follower.map().FindShard(shard_id)->writer_instance_id();
   };
-  Duration refresh_delay = hold_duration + kMapRefreshInterval;
+  Runtime& runtime = map_follower.runtime();
+  const TimePoint hold_end_time = runtime.GetDeadline(hold_duration);
+  TimePoint late_time =
+      runtime.GetDeadline(std::min(hold_duration, kMaxUnprobedHold) + kMapRefreshInterval);
   for (const uint64_t writer = get_writer(); get_writer() == writer;) {
-    if (co_await map_follower.WaitForChange(refresh_delay)) continue;
-    map_follower.Refresh();
-    refresh_delay = kMapRefreshInterval;
+    if (co_await map_follower.WaitForChange(late_time - runtime.GetTime())) continue;
+    if (late_time >= hold_end_time + kMapRefreshInterval) map_follower.Refresh();
+    ReportActiveServer(map_follower, shard_id);
+    late_time = runtime.GetDeadline(kMapRefreshInterval);
   }
   co_return MakeError(ErrorCode::kWrongServer, "shard={} was reassigned", shard_id);
 }
@@ -55,6 +65,7 @@ Task<Status> CallShard(const RpcClient& rpc, MapFollower& map_follower, ShardId 
     if (status || !IsTransientError(status.error().code)) co_return status;
     if (map.epoch() == epoch) {
       map_follower.Refresh();
+      ReportActiveServer(map_follower, shard_id);
       co_await map_follower.WaitForChange(backoff.TakeNextDelay());
     }
     if (runtime.GetTime() >= deadline) co_return status;

@@ -73,6 +73,7 @@ struct NodeActivity {
   }
 
   TimePoint response_time = TimePoint::min();
+  TimePoint late_time = TimePoint::min();         // Of the first late request after a response.
   TimePoint bulk_append_time = TimePoint::min();  // Its last known sync of a large record.
   uint32_t pending_read_count = 0;
 };

@@ -80,7 +80,7 @@ std::optional<TimePoint> SegmentAppender::GetHedgeTime(Duration delay) const {
 void SegmentAppender::ReportStragglers() {
   const TimePoint now = storage_.runtime().GetTime();
   for (const NodeId node_id : GetBlockingNodes()) {
-    storage_.late_append_nodes().Add(node_id, now);
+    storage_.MarkLateForAppends(node_id);
     // The stream may end before the response arrives, so this estimates the remaining time.
     storage_.delay_samples().AddSample(node_id, 2 * (now - records_.front().first_sync_time));
   }

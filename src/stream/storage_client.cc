@@ -146,6 +146,18 @@ NodeHealth StorageClient::GetNodeHealth(NodeId node_id) const {
   return is_suspect ? NodeHealth::kSuspect : NodeHealth::kHealthy;
 }
 
+void StorageClient::MarkLate(NodeId node_id, SuspectNodes& nodes) {
+  constexpr Duration kMinReportedSilence = 1s;
+  const TimePoint now = runtime().GetTime();
+  nodes.Add(node_id, now);
+  NodeActivity& activity = GetActivity(node_id);
+  if (activity.late_time <= activity.response_time) activity.late_time = now;
+  if (const pb::NodeInfo* node = map().FindNode(node_id);
+      node != nullptr && now - activity.late_time >= kMinReportedSilence) {
+    map_follower_.ReportLateServer(node->name());
+  }
+}
+
 const Address* StorageClient::FindAddress(NodeId node_id) const {
   const pb::NodeInfo* node = map().FindNode(node_id);
   return node != nullptr ? &node->address() : nullptr;

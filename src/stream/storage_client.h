@@ -102,9 +102,10 @@ class StorageClient {
   // by its former members.
   NodeList ListReadSources(GroupId group_id);
   NodeHealth GetNodeHealth(NodeId node_id) const;
-  void MarkSuspect(NodeId node_id) { suspect_nodes_.Add(node_id, runtime().GetTime()); }
+  void MarkSuspect(NodeId node_id) { MarkLate(node_id, suspect_nodes_); }
+  void MarkLateForAppends(NodeId node_id) { MarkLate(node_id, late_append_nodes_); }
   // Affects only ListReadSources: one slow read is no reason for writers to change segments.
-  void MarkSlowForReads(NodeId node_id) { slow_read_nodes_.Add(node_id, runtime().GetTime()); }
+  void MarkSlowForReads(NodeId node_id) { MarkLate(node_id, slow_read_nodes_); }
 
   bool IsSlowForReads(NodeId node_id) const;
 
@@ -125,6 +126,8 @@ class StorageClient {
   RetryBudget& retry_budget() { return retry_budget_; }
 
  private:
+  // Also has the node probed if it was late before, and has not responded since.
+  void MarkLate(NodeId node_id, SuspectNodes& nodes);
   const Address* FindAddress(NodeId node_id) const;
   void ReportFailure(NodeId node_id, ErrorCode error_code) const;
   Task<Status> DeleteFromNode(NodeId node_id, std::vector<SegmentLocation> segments,

@@ -75,6 +75,35 @@ class LoadedCluster : public NamespaceFixture {
     EXPECT_EQ(CountTakeovers(), takeover_count);
   }
 
+  // Expects `problem` in each status of the next `duration`.
+  void ExpectLastingProblem(const std::string& problem, Duration duration) {
+    for (const Duration end_time = simulator().elapsed() + duration;
+         simulator().elapsed() < end_time; simulator().RunFor(500ms)) {
+      ASSERT_THAT(ListProblems(), Contains(HasSubstr(problem)));
+    }
+  }
+
+  // Repeats an outage of 3 s every `period`. Expects that the status names it without interruption
+  // after six of them.
+  void ExpectRecurringProblem(const std::string& problem, Duration period,
+                              std::function<void(bool is_failed)> set_failed) {
+    TaskScope outages;
+    outages.Spawn([&]() -> Task<> {
+      for (int count = 0; count < 9; ++count) {
+        set_failed(true);
+        co_await simulator().driver().Sleep(3s);
+        set_failed(false);
+        co_await simulator().driver().Sleep(period - 3s);
+      }
+    });
+    simulator().RunFor(6 * period);
+    ExpectLastingProblem(problem, 3 * period);
+    simulator().Run(outages.Join());
+    ExpectBoundedStalls();
+    simulator().RunFor(10s);
+    ExpectRecovery();
+  }
+
   // Ends the load. Expects that no call took kMaxStall, and that no client was evicted.
   void ExpectBoundedStalls() {
     should_stop_ = true;
@@ -412,6 +441,125 @@ TEST_P(ServingTest, ShardLeavesASuccessorThatCannotReadItsJournal) {
   fixture.ExpectSuccess({MakeFile("/after")});
   EXPECT_NE(&fixture.cluster().GetActiveServer(ShardId{0}), first_successor);
   EXPECT_LT(ToSeconds(simulator.elapsed() - start_time), ToSeconds(kMaxStall));
+}
+
+TEST_P(ServingTest, StatusNamesAStorageNodeThatOnlyClientsCannotReach) {
+  LoadedCluster cluster(GetParam());
+  SimulatedProcess& node = *cluster.cluster().nodes()[0];
+  for (const size_t index : {0, 1, 2})
+    cluster.network().Block(cluster.GetClientProcess(index), node);
+  cluster.simulator().RunFor(kMaxStall);
+  cluster.ExpectLastingProblem(
+      fmt::format("server_unreachable: storage node {} does not answer clients on", node.name()),
+      20s);
+  EXPECT_TRUE(cluster.cluster().map().FindNodeByName(node.name())->is_up());
+  EXPECT_EQ(cluster.CountTakeovers(), 0);
+  cluster.ExpectBoundedStalls();
+  cluster.network().Heal();
+  cluster.ExpectRecovery();
+}
+
+TEST_P(ServingTest, StatusNamesTheSlowDiskOfAMetadataServer) {
+  for (const Duration latency : {100ms, 3000ms}) {
+    LoadedCluster cluster(GetParam());
+    SimulatedProcess& server = cluster.GetActiveServer();
+    server.disk().SetLatency({latency, latency});
+    cluster.simulator().RunFor(25s);
+    cluster.ExpectLastingProblem("disk_slow: metadata server " + server.name(), 15s);
+    cluster.ExpectBoundedStalls();
+    server.disk().SetLatency({1ms, 1ms});
+    cluster.simulator().RunFor(5s);
+    cluster.ExpectRecovery();
+  }
+}
+
+TEST_P(ServingTest, StatusNamesRecurringOutagesTowardsClients) {
+  for (const Duration period : {4s, 10s}) {
+    LoadedCluster cluster(GetParam());
+    SimulatedProcess& server = cluster.GetActiveServer();
+    cluster.ExpectRecurringProblem(
+        server.name() + " does not answer clients on", period, [&](bool is_failed) {
+          if (!is_failed) return cluster.network().Heal();
+          for (const size_t index : {0, 1, 2})
+            cluster.network().Block(cluster.GetClientProcess(index), server);
+        });
+  }
+}
+
+TEST_P(ServingTest, StatusNamesRecurringOutagesBetweenServers) {
+  LoadedCluster cluster(GetParam());
+  SimulatedProcess& server = cluster.GetActiveServer();
+  cluster.ExpectRecurringProblem(server.name() + " is cut off from", 6s, [&](bool is_failed) {
+    if (!is_failed) return cluster.network().Heal();
+    for (const SimulatedProcess* peer : cluster.cluster().metadata_servers()) {
+      if (peer != &server) cluster.network().Block(*peer, server);
+    }
+  });
+}
+
+TEST_P(ServingTest, StatusNamesRecurringPausesOfAStorageNode) {
+  LoadedCluster cluster(GetParam());
+  SimulatedProcess& node = *cluster.cluster().nodes()[0];
+  cluster.ExpectRecurringProblem(node.name() + " misses heartbeats", 6s,
+                                 [&](bool is_failed) { is_failed ? node.Pause() : node.Resume(); });
+}
+
+TEST_P(ServingTest, ShardLeavesAServerThatIsCutOffFromOnlyTheMapLeader) {
+  LoadedCluster cluster(GetParam());
+  SimulatedProcess& server = cluster.GetActiveServer();
+  const SimulatedProcess* const leader = cluster.cluster().leader();
+  cluster.network().Partition(server, *leader);
+  cluster.simulator().RunFor(5s);
+  cluster.ExpectLastingProblem(server.name() + " is cut off from the map leader", 5s);
+  EXPECT_NE(&cluster.GetActiveServer(), &server);
+  cluster.ExpectLastingExclusion(server, "server_unreachable");
+  EXPECT_EQ(cluster.cluster().leader(), leader);
+  cluster.ExpectBoundedStalls();
+  cluster.network().Heal();
+  cluster.ExpectRecovery();
+}
+
+// The file system clients all have one host, whose reports would count without a second one.
+TEST_P(ServingTest, ConsumersOfOneHostReachASilentServerThroughAnotherAndMoveNoShard) {
+  LoadedCluster cluster(GetParam(), /*server_count=*/5, /*client_count=*/1);
+  Simulator& simulator = cluster.simulator();
+  SimulatedProcess& server = cluster.GetActiveServer();
+  SimulatedProcess& host = simulator.AddProcess("consumer-host");
+  cluster.network().Partition(host, server);
+  const auto run_consumer = [&]() -> Task<> {
+    ConnectionPool pool(host, MapServiceFixture::GetKeyring(Role::kConsumer));
+    const auto feed = co_await FeedClient::Connect(pool, cluster.cluster().addresses());
+    CO_ASSERT_OK(feed);
+    for (int count = 0; count < 20; ++count) {
+      const Duration start_time = simulator.elapsed();
+      CO_ASSERT_OK(co_await (*feed)->GetStatus());
+      EXPECT_LT(ToSeconds(simulator.elapsed() - start_time), 6);
+      co_await host.Sleep(1s);
+    }
+  };
+  TaskScope consumers;
+  for (int count = 0; count < 2; ++count) consumers.Spawn(run_consumer());
+  simulator.RunFor(kMaxStall);
+  EXPECT_THAT(cluster.ListProblems(),
+              Contains(HasSubstr(server.name() + " does not answer clients on consumer-host")));
+  simulator.Run(consumers.Join());
+  EXPECT_EQ(cluster.CountTakeovers(), 0);
+}
+
+TEST_P(ServingTest, CommandWithALongCallReachesASilentServerThroughAnother) {
+  NamespaceFixture fixture(/*shard_count=*/2, GetParam());
+  Simulator& simulator = fixture.simulator();
+  SimulatedProcess& host = simulator.AddProcess("command-host");
+  simulator.network().Partition(host, fixture.cluster().GetActiveServer(ShardId{0}));
+  simulator.Run([&]() -> Task<> {
+    ConnectionPool pool(host, MapServiceFixture::GetKeyring(Role::kAdmin));
+    const RpcClient rpc(pool);
+    MapFollower follower(rpc, {.source_addresses = fixture.cluster().addresses()});
+    SilenceReporter reporter(rpc, follower);
+    const pb::GetFeedStatusRequest request;
+    EXPECT_OK(co_await CallShard(rpc, follower, ShardId{0}, kGetFeedStatus, request,
+                                 {.timeout = 6s, .hold_duration = 1min}));
+  });
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, ServingTest,

@@ -12,6 +12,7 @@
 #include "inspection/link_repairer.h"
 #include "inspection/user_totals.h"
 #include "map/map_follower.h"
+#include "map/reachability/silence_reporter.h"
 #include "map/shard_call.h"
 #include "protocol/inspection_methods.h"
 #include "protocol/quota_methods.h"
@@ -170,6 +171,7 @@ Task<Status> RunFsck(AdminConnection& connection, const FsckArguments& arguments
   CO_ASSIGN_OR_RETURN(const pb::MapUpdate first_map, co_await connection.Call(kWatchMap));
   MapFollower follower(rpc, {.source_addresses = connection.map_service().addresses()});
   follower.Apply(first_map);
+  SilenceReporter silence_reporter(rpc, follower);
   ClusterInodeSource source(rpc, follower);
   FsckReport report;
   TaskScope progress;

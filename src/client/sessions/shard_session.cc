@@ -187,6 +187,7 @@ Task<Result<CallStamp>> ShardSession::CallUntilAnswered(
         co_await CallWithQueuedReleases(method, request, header, response, kCallTimeout);
     if (status) {
       apply_header(stamp.start_time);
+      last_call_duration_ = context_.runtime.GetTime() - stamp.start_time;
       context_.loss_reporter.RecordCall(shard_id_, stamp.start_time);
       co_return stamp;
     }
@@ -339,7 +340,7 @@ bool ShardSession::HasDelayedStreamRequest() const {
 void ShardSession::SuspectServer() {
   // A paused server may also be this client's map relay, which would hide the failover.
   context_.map_follower.Refresh();
-  context_.silence_reporter.CheckShard(shard_id_);
+  context_.silence_reporter.CheckShard(shard_id_, last_call_duration_);
 }
 
 void ShardSession::WatchOldestCall() {

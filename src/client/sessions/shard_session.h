@@ -218,6 +218,7 @@ class ShardSession {
   Condition request_answered_;
   Condition deferred_calls_;
   Timer slow_call_timer_;
+  Duration last_call_duration_ = Duration::max();  // Of the last call that succeeded.
   CancellationGroup server_calls_;
   TaskScope lifecycle_;
   TaskScope confirmation_;

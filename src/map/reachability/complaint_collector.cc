@@ -8,6 +8,8 @@ namespace {
 
 // The leader needs to know only whether there are several.
 constexpr size_t kMaxClientHostCount = 2;
+// Bounds a heartbeat if clients have lost hundreds of storage nodes.
+constexpr int kMaxReportedNodeCount = 8;
 // A slow server looks lossy to all its clients at once, and a measurement has 16 to 61 probes.
 constexpr int kMaxLossMeasurementCountPerSecond = 8;
 
@@ -53,9 +55,9 @@ Status ComplaintCollector::RecordReport(const CallContext& context,
     return MakeError(ErrorCode::kNotPermitted, "instance_id={} is anonymous or blocklisted",
                      context.instance_id);
   }
-  if (!map_.metadata_servers().contains(request.server_name())) {
-    return MakeError(ErrorCode::kNotFound,
-                     "the map has no metadata server with server_name={:.100}",
+  if (!map_.metadata_servers().contains(request.server_name()) &&
+      map_.FindNodeByName(request.server_name()) == nullptr) {
+    return MakeError(ErrorCode::kNotFound, "the map has no server with server_name={:.100}",
                      request.server_name());
   }
   const bool is_packet_loss = request.is_about_packet_loss();
@@ -78,12 +80,15 @@ void ComplaintCollector::FillReport(pb::ReachabilityReport& report) {
   for (std::string& host : server_.ListPeerHosts(Role::kClient, kMaxClientHostCount))
     report.add_client_hosts(std::move(host));
   const TimePoint now = runtime_.GetTime();
+  int node_count = 0;
   for (auto& [key, complaints] : complaints_) {
     const auto& [server_name, is_packet_loss] = key;
     absl::erase_if(complaints, [&](const Complaints::value_type& entry) {
       return now - entry.second.last_time > GetComplaintLifetime(is_packet_loss);
     });
     if (complaints.empty()) continue;
+    if (!map_.metadata_servers().contains(server_name) && ++node_count > kMaxReportedNodeCount)
+      continue;
     const auto get_silence = [](const Complaints::value_type& entry) {
       return entry.second.last_time - entry.second.first_time + kProbeRetryInterval;
     };

@@ -9,7 +9,7 @@
 namespace epochfs {
 
 // Receives the reports of the clients' SilenceReporters on a metadata server, and reduces them to
-// the two strongest complaints of each kind about each other server.
+// the two strongest complaints of each kind about each other server, and about a few storage nodes.
 //
 // A silence is measured between a client's reports. So it covers only time in which that client
 // reached this server, and a client that has been cut off from all servers accuses none.

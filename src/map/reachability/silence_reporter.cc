@@ -17,10 +17,15 @@ constexpr Duration kMaxRetryDelay = 3s;
 // Longer than the detection of a server that has failed for everyone.
 constexpr Duration kRelayDelay = 3s;
 constexpr Duration kRelayProbeTimeout = 2s;
+// Bounds the probes and reports of a client that has lost a whole failure domain.
+constexpr int kMaxNodeCheckCount = 4;
 
-const pb::MetadataServerInfo* FindUpServer(const ClusterMap& map, const std::string& name) {
-  const auto entry = map.metadata_servers().find(name);
-  return entry != map.metadata_servers().end() && entry->second.is_up() ? &entry->second : nullptr;
+// Returns nullptr unless the metadata server or storage node `name` is up.
+const Address* FindUpAddress(const ClusterMap& map, const std::string& name) {
+  if (const auto entry = map.metadata_servers().find(name); entry != map.metadata_servers().end())
+    return entry->second.is_up() ? &entry->second.address() : nullptr;
+  const pb::NodeInfo* node = map.FindNodeByName(name);
+  return node != nullptr && node->is_up() ? &node->address() : nullptr;
 }
 
 // Returns 75% to 100% of `delay`.
@@ -37,11 +42,33 @@ pb::ReportSilentServerRequest MakeReport(const std::string& server_name, bool ha
 
 }  // namespace
 
-void SilenceReporter::CheckShard(ShardId shard_id) {
+SilenceReporter::SilenceReporter(RpcClient rpc, MapFollower& map_follower)
+    : rpc_(std::move(rpc)), map_follower_(map_follower) {
+  map_follower.set_late_server_observer(std::bind_front(&SilenceReporter::CheckServer, this));
+}
+
+void SilenceReporter::CheckShard(ShardId shard_id, Duration last_call_duration) {
   const pb::ShardAssignment* shard = map_.FindShard(shard_id);
-  if (shard == nullptr || FindUpServer(map_, shard->active().name()) == nullptr) return;
-  Check& check = checks_[shard->active().name()];
-  if (check.task.empty()) check.task.Spawn(RunCheck(shard->active().name(), check));
+  if (shard == nullptr) return;
+  // Otherwise a probe that has waited through one outage would hide the next.
+  if (const auto check = checks_.find(shard->active().name()); check != checks_.end())
+    check->second.round_trip = std::min(check->second.round_trip, last_call_duration);
+  CheckServer(shard->active().name());
+}
+
+void SilenceReporter::CheckServer(const std::string& server_name) {
+  const bool is_node = !map_.metadata_servers().contains(server_name);
+  if ((is_node && node_check_count_ == kMaxNodeCheckCount) ||
+      FindUpAddress(map_, server_name) == nullptr) {
+    return;
+  }
+  Check& check = checks_[server_name];
+  if (!check.task.empty()) return;
+  check.task.Spawn([this, server_name, is_node, &check]() -> Task<> {
+    if (is_node) ++node_check_count_;
+    co_await RunCheck(server_name, check);
+    if (is_node) --node_check_count_;
+  });
 }
 
 bool SilenceReporter::IsSilent(const std::string& server_name) const {
@@ -51,12 +78,12 @@ bool SilenceReporter::IsSilent(const std::string& server_name) const {
 
 Task<> SilenceReporter::RunCheck(std::string server_name, Check& check) {
   const auto send_probe = [&](ConnectionPool& pool) -> Task<std::optional<ProbeAnswer>> {
-    const pb::MetadataServerInfo* server = FindUpServer(map_, server_name);
-    if (server == nullptr) co_return std::nullopt;
+    const Address* address = FindUpAddress(map_, server_name);
+    if (address == nullptr) co_return std::nullopt;
     // On the shared connection, a dropped large packet of the late call blocks a small probe too.
     CallOptions options =
         &pool == &rpc_.pool() ? CallOptions{.timeout = kProbeAttemptTimeout} : MakeProbeOptions();
-    co_return co_await SendLinkProbe(pool, server->address(), std::move(options));
+    co_return co_await SendLinkProbe(pool, *address, std::move(options));
   };
   Runtime& runtime = rpc_.runtime();
   const TimePoint start_time = runtime.GetTime();
@@ -89,12 +116,15 @@ Task<> SilenceReporter::RunCheck(std::string server_name, Check& check) {
 Task<> SilenceReporter::SendReports(std::string server_name, Check& check) {
   Runtime& runtime = rpc_.runtime();
   TaskScope relay;
-  if (const pb::MetadataServerInfo* server = FindUpServer(map_, server_name))
-    relay.Spawn(RelayCalls(server_name, server->address()));
+  // A storage node needs none, because its groups have other members.
+  if (const Address* address = FindUpAddress(map_, server_name);
+      address != nullptr && map_.metadata_servers().contains(server_name)) {
+    relay.Spawn(RelayCalls(server_name, *address));
+  }
   TimePoint report_time = runtime.GetDeadline(kProbeRetryInterval);
   while (true) {
     co_await runtime.Sleep(std::max(report_time - runtime.GetTime(), 0ns));
-    if (FindUpServer(map_, server_name) == nullptr) co_return;
+    if (FindUpAddress(map_, server_name) == nullptr) co_return;
     report_time = runtime.GetDeadline(kProbeRetryInterval);
     check.is_silent = true;
     // A collector measures the silence from its first report, so the reports stay with one.

@@ -6,17 +6,22 @@
 
 namespace epochfs {
 
-// A client's evidence against metadata servers. It probes a server whose answer is late. For as
-// long as that server is up in the map but silent, it tells another metadata server every second,
-// whose ComplaintCollector passes a summary to the map leader. One client cannot move a shard, so
-// meanwhile its calls use a tunnel through another metadata server, if that reaches the silent one.
+// The evidence of a client, a consumer or a command against servers. It probes a server whose
+// answer is late. For as long as that server is up in the map but silent, it tells a metadata
+// server every second, whose ComplaintCollector passes a summary to the map leader. One client
+// cannot move a shard, so meanwhile its calls to a silent metadata server use a tunnel through
+// another one.
 class SilenceReporter {
  public:
-  SilenceReporter(RpcClient rpc, const MapFollower& map_follower)
-      : rpc_(std::move(rpc)), map_(map_follower.map()) {}
+  // It checks the servers of MapFollower::ReportLateServer. `map_follower` must outlive it.
+  SilenceReporter(RpcClient rpc, MapFollower& map_follower);
+  SilenceReporter(const SilenceReporter&) = delete;
+  SilenceReporter& operator=(const SilenceReporter&) = delete;
+  ~SilenceReporter() { map_follower_.set_late_server_observer(nullptr); }
 
   // Call it when the active server of `shard_id` is late or has failed a call. Calls are coalesced.
-  void CheckShard(ShardId shard_id);
+  // A short `last_call_duration`, of its last answered call, shows that it is not generally slow.
+  void CheckShard(ShardId shard_id, Duration last_call_duration = Duration::max());
   // True while a probe of the server has been unanswered for kProbeRetryInterval, or for longer if
   // the server's last answer was slow.
   bool IsSilent(const std::string& server_name) const;
@@ -34,6 +39,7 @@ class SilenceReporter {
     TaskScope task;
   };
 
+  void CheckServer(const std::string& server_name);
   Task<> RunCheck(std::string server_name, Check& check);
   // Returns once the server is down.
   Task<> SendReports(std::string server_name, Check& check);
@@ -41,7 +47,9 @@ class SilenceReporter {
   Task<> RelayCalls(std::string server_name, Address address);
 
   RpcClient rpc_;
-  const ClusterMap& map_;
+  MapFollower& map_follower_;
+  const ClusterMap& map_ = map_follower_.map();
+  int node_check_count_ = 0;             // The running checks of storage nodes.
   std::map<std::string, Check> checks_;  // By server name.
 };
 

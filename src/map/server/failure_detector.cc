@@ -159,6 +159,12 @@ Liveness FailureDetector::GetLiveness(InstanceId instance_id) const {
   return IsHeartbeatRecent(server) ? Liveness::kAlive : Liveness::kUnknown;
 }
 
+Duration FailureDetector::GetHeartbeatDelay(InstanceId instance_id) const {
+  const Server& server = servers_.at(instance_id);
+  if (!server.heartbeat_time) return {};
+  return std::max(observed_time_ - *server.heartbeat_time - server.timing.interval, 0ns);
+}
+
 bool FailureDetector::IsDiskHung(InstanceId instance_id) const {
   const auto entry = servers_.find(instance_id);
   return entry != servers_.end() && !HasTimedOut(entry->second) &&

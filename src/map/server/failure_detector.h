@@ -62,6 +62,11 @@ class FailureDetector {
   // seconds. Without ConfirmSilence the heartbeat timeout is much longer, because the leader's own
   // network may be at fault. kUnknown while a heartbeat is late.
   Liveness GetLiveness(InstanceId instance_id) const;
+  bool IsHeartbeatRecent(InstanceId instance_id) const {
+    return IsHeartbeatRecent(servers_.at(instance_id));
+  }
+  // Returns the time since the instance's next heartbeat was due, or 0 before its first one.
+  Duration GetHeartbeatDelay(InstanceId instance_id) const;
   // True if the instance sends heartbeats, but one of its disk operations does not end.
   bool IsDiskHung(InstanceId instance_id) const;
   // True if the instance sends heartbeats, but its address does not answer while others do.

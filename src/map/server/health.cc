@@ -138,15 +138,15 @@ void CheckLatencies(const ClusterMap& map, const ServerMonitor& monitor, Problem
     return fmt::format("take {:.1f} ms; the median of its peers is {:.1f} ms",
                        slowness.latency / 1.0ms, slowness.median_latency / 1.0ms);
   };
-  const auto check_server = [&](std::string_view role, const auto& server) {
+  const auto check_server = [&](std::string_view role, const auto& server,
+                                const SlownessDetector& slow_disks, std::string_view replacement) {
     const InstanceId instance_id{server.instance_id()};
     if (!server.is_up()) return;
-    if (const auto slowness = monitor.slow_disks().FindSlowness(instance_id)) {
-      problems.AddWarning(
-          pb::HealthProblem::DISK_SLOW,
-          fmt::format("{} {} is slow: its disk operations {}", role, server.name(),
-                      describe_slowness(*slowness)),
-          fmt::format("check its disk; to replace it: `epochfs node drain {}`", server.name()));
+    if (const auto slowness = slow_disks.FindSlowness(instance_id)) {
+      problems.AddWarning(pb::HealthProblem::DISK_SLOW,
+                          fmt::format("{} {} is slow: its disk operations {}", role, server.name(),
+                                      describe_slowness(*slowness)),
+                          fmt::format("check its disk; to replace it: {}", replacement));
     }
     if (const auto slowness = monitor.slow_servers().FindSlowness(instance_id)) {
       problems.AddWarning(pb::HealthProblem::SERVER_SLOW,
@@ -155,8 +155,14 @@ void CheckLatencies(const ClusterMap& map, const ServerMonitor& monitor, Problem
                           "check its host's CPU load, steal time and network");
     }
   };
-  for (const auto& [name, server] : map.metadata_servers()) check_server("metadata server", server);
-  for (const auto& [node_id, node] : map.nodes()) check_server("storage node", node);
+  for (const auto& [name, server] : map.metadata_servers()) {
+    check_server("metadata server", server, monitor.slow_metadata_disks(),
+                 "restart the server with an empty one");
+  }
+  for (const auto& [node_id, node] : map.nodes()) {
+    check_server("storage node", node, monitor.slow_disks(),
+                 fmt::format("`epochfs node drain {}`", node.name()));
+  }
 }
 
 // Checks either the coded groups or the others.
@@ -348,6 +354,7 @@ std::vector<pb::HealthProblem> FindHealthProblems(const ClusterMap& map,
     CheckFailureDomains(map, problems);
     CheckNodes(map, monitor, problems);
     CheckLatencies(map, monitor, problems);
+    for (const pb::HealthProblem& problem : monitor.ListHeartbeatProblems()) problems.Add(problem);
   }
   return problems.TakeProblems();
 }

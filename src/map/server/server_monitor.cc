@@ -2,6 +2,7 @@
 
 #include <absl/container/flat_hash_set.h>
 
+#include "map/health_problem.h"
 #include "map/server/storage_membership.h"
 
 namespace epochfs {
@@ -10,9 +11,11 @@ namespace {
 constexpr size_t kMaxStartRequestSize = kKiB;
 constexpr Duration kNetworkFaultWindow = 1min;
 // Longer than a server needs to find a new leader beside two silent map servers.
-constexpr Duration kMinOneWayPartitionDuration = 5s;
+constexpr Duration kMinPartitionDuration = 5s;
 // The further time in which other servers can show that the leader is at fault.
-constexpr Duration kOneWayPartitionGrace = 2s;
+constexpr Duration kPartitionGrace = 2s;
+// For a server that is down because of such a partition.
+constexpr Duration kPartitionProbeInterval = 1s;
 // Fewer affected failure domains are more likely at fault themselves than the leader is.
 constexpr size_t kMinAffectedDomainCount = 2;
 constexpr size_t kAffectedDomainDivisor = 3;
@@ -77,6 +80,7 @@ void ServerMonitor::RemoveServer(InstanceId instance_id) {
   servers_.erase(instance_id);
   detector_.Remove(instance_id);
   slow_disks_.Remove(instance_id);
+  slow_metadata_disks_.Remove(instance_id);
   slow_servers_.Remove(instance_id);
 }
 
@@ -90,9 +94,11 @@ Task<> ServerMonitor::Run() {
     co_await rpc_.runtime().Sleep(FailureDetector::kTickInterval);
     detector_.Tick(rpc_.runtime().GetTime() - sleep_start_time);
     ProbeLateServers();
+    TrackMissingHeartbeats();
     for (const InstanceId id : detector_.TakeAddressesToCheck()) probes_.Spawn(CheckAddress(id));
     if (detector_.observed_time() % SlownessDetector::kWindowDuration == 0s) {
       slow_disks_.EndWindow();
+      slow_metadata_disks_.EndWindow();
       slow_servers_.EndWindow();
     }
     Reconcile();
@@ -169,11 +175,13 @@ Task<Result<pb::HeartbeatResponse>> ServerMonitor::HandleHeartbeat(
       std::max<int64_t>(std::ranges::count_if(request.shards(), is_active), 1);
   slow_servers_.RecordLatency(context.instance_id, node_id == NodeId{} ? "metadata" : "storage",
                               Duration(request.response_delay_ns()) / shard_count);
+  const Duration disk_latency(request.disk().mean_latency_ns());
   if (node_id == NodeId{}) {
+    slow_metadata_disks_.RecordLatency(context.instance_id, /*peer_group=*/"", disk_latency);
     shard_assigner_.RecordHeartbeat(context.instance_id, request);
   } else {
     slow_disks_.RecordLatency(context.instance_id, editor_.map().FindNode(node_id)->device_class(),
-                              Duration(request.disk().mean_latency_ns()));
+                              disk_latency);
     storage_controller_.HandleReport(node_id, request.storage());
     if (editor_.has_edits()) committer_.RequestCommit();
   }
@@ -253,6 +261,42 @@ void ServerMonitor::ProbeLateServers() {
   }
 }
 
+void ServerMonitor::TrackMissingHeartbeats() {
+  const Duration now = detector_.observed_time();
+  for (auto& [instance_id, server] : servers_) {
+    const bool is_partitioned =
+        server.first_answer_time && now - *server.first_answer_time >= kPartitionProbeInterval;
+    if (!is_partitioned && detector_.GetHeartbeatDelay(instance_id) < kMinOutageDuration) {
+      server.missing_heartbeats.RecordAbsence(now);
+      continue;
+    }
+    const std::string_view role = server.node_id == NodeId{} ? "metadata server" : "storage node";
+    server.missing_heartbeats.RecordPresence(
+        MakeHealthWarning(
+            pb::HealthProblem::SERVER_UNREACHABLE,
+            fmt::format("{} {} {}", role, server.name,
+                        is_partitioned ? "is cut off from the map leader" : "misses heartbeats"),
+            std::string(is_partitioned ? kCheckNetworkAdvice : "check its host and its network")),
+        is_partitioned, now);
+    if (is_partitioned && now % kPartitionProbeInterval == 0s &&
+        detector_.GetLiveness(instance_id) == Liveness::kFailed) {
+      probes_.Spawn(ProbeIndirectly(instance_id));
+    }
+  }
+}
+
+std::vector<pb::HealthProblem> ServerMonitor::ListHeartbeatProblems() const {
+  std::vector<pb::HealthProblem> problems;
+  for (const auto& [instance_id, server] : servers_) {
+    // Any other server that is down has its own problem.
+    if (!server.first_answer_time && detector_.GetLiveness(instance_id) == Liveness::kFailed)
+      continue;
+    if (auto problem = server.missing_heartbeats.GetProblem())
+      problems.push_back(*std::move(problem));
+  }
+  return problems;
+}
+
 Task<> ServerMonitor::Probe(InstanceId instance_id) {
   if (detector_.GetLiveness(instance_id) == Liveness::kFailed) co_return;
   const Server& server = servers_.at(instance_id);
@@ -296,7 +340,10 @@ Task<> ServerMonitor::ProbeIndirectly(InstanceId instance_id) {
   if (reachability == Reachability::kUnreachable) detector_.ConfirmSilence(instance_id);
   if (HasErrorCode(status, ErrorCode::kTimeout))
     server.network_fault_expiry = detector_.observed_time() + kNetworkFaultWindow;
-  if (is_leader_suspect && status && !server.is_starting) {
+  const bool is_running = status ? is_leader_suspect && !server.is_starting
+                                 : reachability == Reachability::kReachable &&
+                                       status.error().code != ErrorCode::kConnectionRefused;
+  if (is_running && !detector_.IsHeartbeatRecent(instance_id)) {
     RecordAnswerWithoutHeartbeat(instance_id);
   } else {
     server.first_answer_time.reset();
@@ -308,9 +355,9 @@ void ServerMonitor::RecordAnswerWithoutHeartbeat(InstanceId instance_id) {
   const Duration now = detector_.observed_time();
   if (!server.first_answer_time) server.first_answer_time = now;
   const Duration duration = now - *server.first_answer_time;
-  if (duration < kMinOneWayPartitionDuration) return;
+  if (duration < kMinPartitionDuration) return;
   server.network_fault_expiry = now + kNetworkFaultWindow;
-  if (duration >= kMinOneWayPartitionDuration + kOneWayPartitionGrace && !HasNetworkFault())
+  if (duration >= kMinPartitionDuration + kPartitionGrace && !HasNetworkFault())
     detector_.ConfirmSilence(instance_id);
 }
 

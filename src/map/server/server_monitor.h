@@ -8,6 +8,7 @@
 #include "map/server/shard_assigner.h"
 #include "map/server/slowness_detector.h"
 #include "map/server/storage_controller.h"
+#include "map/server/symptom_tracker.h"
 #include "rpc/rpc_server.h"
 #include "rpc/server_options.h"
 
@@ -30,6 +31,8 @@ class ServerMonitor {
   // server did reach, or while it reached no server outside its own failure domain. A server that
   // answers its pings, but whose heartbeats do not arrive, counts too.
   bool HasNetworkFault() const;
+  // Names the servers that are cut off from only this leader, or whose heartbeats keep pausing.
+  std::vector<pb::HealthProblem> ListHeartbeatProblems() const;
 
   // Returns the lowest level for a server that has sent this leader no heartbeat.
   FeatureLevel GetFeatureLevel(InstanceId instance_id) const {
@@ -40,6 +43,7 @@ class ServerMonitor {
   const UsageTracker& usage() const { return storage_controller_.usage(); }
   const FailureDetector& detector() const { return detector_; }
   const SlownessDetector& slow_disks() const { return slow_disks_; }
+  const SlownessDetector& slow_metadata_disks() const { return slow_metadata_disks_; }
   const SlownessDetector& slow_servers() const { return slow_servers_; }
   const ShardAssigner& shard_assigner() const { return shard_assigner_; }
 
@@ -64,8 +68,10 @@ class ServerMonitor {
     // The observed time until which it counts as evidence for HasNetworkFault.
     Duration network_fault_expiry{};
     bool is_starting = false;  // From its start request to its first heartbeat.
-    // The observed time since which it has answered every ping, and sent no heartbeat.
+    // The observed time since which it has answered every probe, and sent no heartbeat. An answer
+    // to another server's ping counts too.
     std::optional<Duration> first_answer_time;
+    SymptomTracker missing_heartbeats;
   };
 
   template <typename Request>
@@ -74,10 +80,11 @@ class ServerMonitor {
   void AddServer(const Info& info, NodeId node_id);
   void RemoveServer(InstanceId instance_id);
   void ProbeLateServers();
+  void TrackMissingHeartbeats();
   Task<> Probe(InstanceId instance_id);
   Witnesses ChooseWitnesses(const Address& address);
   Task<> ProbeIndirectly(InstanceId instance_id);
-  // Detects a one-way partition, in which the server cannot connect to this leader.
+  // Detects a partition between the server and this leader, in one direction or in both.
   void RecordAnswerWithoutHeartbeat(InstanceId instance_id);
   // True if no server outside the leader's failure domain is known to be alive.
   bool IsLeaderIsolated() const;
@@ -94,6 +101,8 @@ class ServerMonitor {
   const LeaderWatcher& watcher_;
   FailureDetector detector_;
   SlownessDetector slow_disks_{/*min_slow_latency=*/10ms};
+  // No call waits for a metadata server's disk, and an active shard's compactions load it.
+  SlownessDetector slow_metadata_disks_{/*min_slow_latency=*/50ms};
   SlownessDetector slow_servers_{/*min_slow_latency=*/20ms};
   StorageController storage_controller_;
   ShardAssigner shard_assigner_;

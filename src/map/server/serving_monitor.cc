@@ -8,8 +8,6 @@
 namespace epochfs {
 namespace {
 
-// When a fault starts or ends, its reports arrive over more than a second.
-constexpr Duration kConfirmationDelay = 2s;
 constexpr Duration kMaxHeartbeatAge = 3s;
 constexpr Duration kMinReturnInterval = 2min;
 constexpr int kMaxListedNameCount = 3;
@@ -27,7 +25,7 @@ std::optional<pb::HealthProblem> DescribeFinding(Symptom symptom, const std::str
     return MakeHealthWarning(code, fmt::format("metadata server {} {}", server_name, finding),
                              code == pb::HealthProblem::DISK_HUNG
                                  ? "read its host's kernel log; its disk is only a cache"
-                                 : "check the network and the firewalls between these hosts");
+                                 : std::string(kCheckNetworkAdvice));
   };
   switch (symptom) {
     case Symptom::kHungDisk:
@@ -119,6 +117,26 @@ void ServingMonitor::Update(const ClusterMap& map, bool is_storage_writable, Dur
   absl::erase_if(states_,
                  [&](const auto& entry) { return !map.metadata_servers().contains(entry.first); });
   for (const auto& [name, server] : map.metadata_servers()) UpdateLiveness(server);
+  TrackNodes(map, evidence);
+}
+
+void ServingMonitor::TrackNodes(const ClusterMap& map, const Evidence& evidence) {
+  for (const auto& [name, clients] : evidence.clients_by_node) {
+    absl::btree_set<std::string> hosts;
+    for (const ClientEvidence& client : clients) hosts.insert(client.host);
+    silent_nodes_[name].RecordPresence(
+        MakeHealthWarning(
+            pb::HealthProblem::SERVER_UNREACHABLE,
+            fmt::format("storage node {} does not answer clients on {}", name, JoinNames(hosts)),
+            std::string(kCheckNetworkAdvice)),
+        std::ranges::max(clients, {}, &ClientEvidence::silence).silence >= kSilenceLimit, now_);
+  }
+  absl::erase_if(silent_nodes_, [&](auto& entry) {
+    auto& [name, tracker] = entry;
+    if (!evidence.clients_by_node.contains(name)) tracker.RecordAbsence(now_);
+    const pb::NodeInfo* node = map.FindNodeByName(name);
+    return tracker.empty() || node == nullptr || !node->is_up();
+  });
 }
 
 void ServingMonitor::UpdateLiveness(const pb::MetadataServerInfo& server) {
@@ -183,13 +201,16 @@ ServingMonitor::Evidence ServingMonitor::CollectEvidence(const ClusterMap& map,
         evidence.servers[index].peers.push_back({*peer_index, link_evidence});
     }
     for (const pb::ClientComplaint& complaint : report.complaints()) {
-      const std::optional<size_t> accused_index = find_index(complaint.server_name());
-      if (!accused_index) continue;
-      evidence.servers[*accused_index].clients.push_back(
-          {.instance_id = InstanceId{complaint.instance_id()},
-           .host = complaint.host(),
-           .silence = complaint.silence_ms() * 1ms,
-           .has_packet_loss = complaint.has_packet_loss()});
+      client_hosts.insert(complaint.host());  // It may have only consumers.
+      ClientEvidence client{.instance_id = InstanceId{complaint.instance_id()},
+                            .host = complaint.host(),
+                            .silence = complaint.silence_ms() * 1ms,
+                            .has_packet_loss = complaint.has_packet_loss()};
+      if (const std::optional<size_t> accused_index = find_index(complaint.server_name())) {
+        evidence.servers[*accused_index].clients.push_back(std::move(client));
+      } else if (!map.metadata_servers().contains(complaint.server_name())) {
+        evidence.clients_by_node[complaint.server_name()].push_back(std::move(client));
+      }
     }
   }
   evidence.has_one_client_host = client_hosts.size() <= 1;
@@ -199,8 +220,9 @@ ServingMonitor::Evidence ServingMonitor::CollectEvidence(const ClusterMap& map,
 void ServingMonitor::ApplyVerdict(const Evidence& evidence, size_t index, Verdict verdict) {
   const std::string& name = evidence.names[index];
   ServerState& state = states_[name];
-  absl::btree_map<Symptom, ProblemState> problems;
-  for (const auto& [symptom, peer_indexes] : verdict.findings) {
+  absl::btree_set<Symptom> present_symptoms;
+  const auto track_finding = [&](const Finding& finding, bool has_reached_limit) {
+    const auto& [symptom, peer_indexes] = finding;
     absl::btree_set<std::string> others;
     for (const size_t peer_index : peer_indexes) others.insert(evidence.names[peer_index]);
     for (const ClientEvidence& client : evidence.servers[index].clients) {
@@ -209,13 +231,17 @@ void ServingMonitor::ApplyVerdict(const Evidence& evidence, size_t index, Verdic
         others.insert(client.host);
     }
     std::optional<pb::HealthProblem> problem = DescribeFinding(symptom, name, JoinNames(others));
-    if (!problem) continue;
-    const auto previous = state.problems.find(symptom);
-    const Duration start_time =
-        previous == state.problems.end() ? now_ : previous->second.start_time;
-    problems[symptom] = {.start_time = start_time, .problem = *std::move(problem)};
+    if (!problem) return;
+    state.symptoms[symptom].RecordPresence(*std::move(problem), has_reached_limit, now_);
+    present_symptoms.insert(symptom);
+  };
+  for (const Finding& finding : verdict.findings) track_finding(finding, true);
+  for (const Finding& finding : verdict.brief_outages) track_finding(finding, false);
+  for (auto& [symptom, tracker] : state.symptoms) {
+    if (present_symptoms.contains(symptom)) continue;
+    tracker.RecordAbsence(now_);
+    if (IsPacketLoss(symptom)) tracker = {};  // Its evidence already outlasts it by 10 s.
   }
-  state.problems = std::move(problems);
 
   state.verdict = std::move(verdict);
   if (state.verdict.health != ServerHealth::kFaulty) {
@@ -243,12 +269,14 @@ std::optional<Symptom> ServingMonitor::FindFault(const std::string& server_name)
 
 std::vector<pb::HealthProblem> ServingMonitor::ListProblems() const {
   std::vector<pb::HealthProblem> problems;
+  const auto add_problem = [&](const SymptomTracker& tracker) {
+    if (auto problem = tracker.GetProblem()) problems.push_back(*std::move(problem));
+  };
   for (const auto& [name, state] : states_) {
     if (state.down_instance_id != 0) continue;
-    for (const auto& [symptom, entry] : state.problems) {
-      if (now_ - entry.start_time >= kConfirmationDelay) problems.push_back(entry.problem);
-    }
+    for (const auto& [symptom, tracker] : state.symptoms) add_problem(tracker);
   }
+  for (const auto& [name, tracker] : silent_nodes_) add_problem(tracker);
   return problems;
 }
 

@@ -4,9 +4,13 @@
 
 #include "map/cluster_map.h"
 #include "map/server/serving_rule.h"
+#include "map/server/symptom_tracker.h"
 #include "proto/map_service.pb.h"
 
 namespace epochfs {
+
+inline constexpr std::string_view kCheckNetworkAdvice =
+    "check the network and the firewalls between these hosts";
 
 // The time until which something must not recur. It doubles if it does recur soon after.
 class HoldDown {
@@ -59,32 +63,32 @@ class ServingMonitor {
     pb::HeartbeatRequest request;
     Duration time{};
   };
-  struct ProblemState {
-    Duration start_time{};
-    pb::HealthProblem problem;
-  };
   struct ServerState {
     Verdict verdict;
     std::optional<Duration> fault_start_time;
     HoldDown exclusion{/*min_duration=*/2min, /*max_duration=*/1h};
-    absl::btree_map<Symptom, ProblemState> problems;
+    absl::btree_map<Symptom, SymptomTracker> symptoms;
     uint64_t down_instance_id = 0;        // 0 while it is up.
     std::optional<Duration> return_time;  // When an instance that was down last came up again.
   };
   struct Evidence {
     std::vector<std::string> names;  // Ascending.
     std::vector<ServerEvidence> servers;
+    absl::btree_map<std::string, std::vector<ClientEvidence>> clients_by_node;  // By its name.
     bool has_one_client_host = true;
   };
 
   Evidence CollectEvidence(const ClusterMap& map, bool is_storage_writable) const;
   void UpdateLiveness(const pb::MetadataServerInfo& server);
+  void TrackNodes(const ClusterMap& map, const Evidence& evidence);
   void ApplyVerdict(const Evidence& evidence, size_t index, Verdict verdict);
 
   Duration now_{};
   bool has_all_reports_ = false;
   absl::btree_map<InstanceId, Heartbeat> heartbeats_;
   absl::btree_map<std::string, ServerState> states_;  // By server name.
+  // The storage nodes that clients cannot reach, by name. Their complaints only name a node.
+  absl::btree_map<std::string, SymptomTracker> silent_nodes_;
 };
 
 // Returns for how long the shard's changes have waited for its journal or its checkpoint.

@@ -19,6 +19,7 @@ using Servers = std::span<const ServerEvidence>;
 struct Blame {
   double severity = 0;
   bool has_reached_limit = false;  // Also by the report of a lone client, or recently.
+  bool is_outage = false;
   std::vector<size_t> peer_indexes;
 };
 using Blames = std::vector<Blame>;
@@ -65,6 +66,15 @@ double GetClientLossSeverity(const ClientEvidence& client) {
   return client.has_packet_loss ? 1 : 0;
 }
 
+Blames BlameByStorageSilence(Servers servers) {
+  Blames blames;
+  for (const ServerEvidence& server : servers) {
+    blames.push_back({.severity = GetRatio(server.storage.silence, kStallLimit),
+                      .is_outage = server.storage.silence >= kMinOutageDuration});
+  }
+  return blames;
+}
+
 Blames BlameByStorageLoss(Servers servers) {
   Blames blames;
   for (const ServerEvidence& server : servers) {
@@ -87,7 +97,9 @@ Blames BlameByClients(Servers servers, bool has_one_client_host,
     blames.push_back(
         {.severity = GetCorroboratedSeverity(server.clients, get_severity, are_independent),
          .has_reached_limit = std::ranges::any_of(
-             server.clients, [&](const auto& client) { return get_severity(client) >= 1; })});
+             server.clients, [&](const auto& client) { return get_severity(client) >= 1; }),
+         .is_outage = std::ranges::any_of(
+             server.clients, [&](const auto& client) { return get_severity(client) > 0; })});
   }
   return blames;
 }
@@ -159,6 +171,7 @@ Blames BlameByLinks(Servers servers, const std::vector<Verdict>& verdicts,
     }
     if (!best_index) return blames;
     blames[*best_index] = BlameByLinkEnds(servers, std::exchange(ends[*best_index], {}));
+    blames[*best_index].is_outage = get_severity == GetSilenceSeverity;
     for (const size_t peer_index : blames[*best_index].peer_indexes) {
       std::erase_if(ends[peer_index],
                     [&](const LinkEnd& end) { return end.peer_index == *best_index; });
@@ -174,8 +187,11 @@ void ApplyBlames(Symptom symptom, Blames blames, size_t max_suspect_count,
   for (size_t index = 0; index < blames.size(); ++index) {
     Blame& blame = blames[index];
     Verdict& verdict = verdicts[index];
-    if (blame.severity >= 1 || blame.has_reached_limit)
+    if (blame.severity >= 1 || blame.has_reached_limit) {
       verdict.findings.push_back({symptom, std::move(blame.peer_indexes)});
+    } else if (blame.is_outage) {
+      verdict.brief_outages.push_back({symptom, std::move(blame.peer_indexes)});
+    }
     if (blame.severity < kSuspectSeverity || suspect_count > max_suspect_count) continue;
     const ServerHealth health =
         blame.severity >= 1 ? ServerHealth::kFaulty : ServerHealth::kSuspect;
@@ -195,9 +211,8 @@ std::vector<Verdict> JudgeServers(Servers servers, bool has_one_client_host) {
   ApplyBlames(Symptom::kHungDisk,
               BlameByOwnStall(servers, [](const auto& server) { return server.disk_stall; }),
               CountAllButOne(count), verdicts);
-  ApplyBlames(Symptom::kUnreachableStorage,
-              BlameByOwnStall(servers, [](const auto& server) { return server.storage.silence; }),
-              CountAllButOne(count), verdicts);
+  ApplyBlames(Symptom::kUnreachableStorage, BlameByStorageSilence(servers), CountAllButOne(count),
+              verdicts);
   // The remaining servers must be able to carry all shards, so links exclude at most half.
   ApplyBlames(Symptom::kUnreachableForClients,
               BlameByClients(servers, has_one_client_host, GetClientSilenceSeverity),

@@ -22,6 +22,9 @@ inline constexpr Duration kStallLimit = 8s;
 // eviction of the clients that cannot reach that server.
 inline constexpr Duration kSilenceLimit = 3s;
 
+// A shorter silence of a link between servers is no episode of a recurring outage.
+inline constexpr Duration kMinOutageDuration = kSilenceLimit / 2;
+
 // In the order in which they explain a fault.
 enum class Symptom : uint8_t {
   kHungDisk,
@@ -81,6 +84,7 @@ struct Verdict {
   ServerHealth health = ServerHealth::kHealthy;
   Symptom cause{};  // Unless it is healthy.
   std::vector<Finding> findings;
+  std::vector<Finding> brief_outages;  // Below their limit. They matter only if they recur.
 };
 
 // Returns a verdict for each of `servers`, which are those that are up. A client's failure domain

@@ -243,6 +243,9 @@ def test_server_that_only_one_client_cannot_reach(cluster: Cluster) -> None:
     with check_promises(cluster, [mount_with_group_id(cluster)]) as scenario:
         active, _ = get_servers(cluster)
         with drop_packets(cluster, MOUNT_GROUP_ID, [active]):
+            prefix = ["setpriv", f"--regid={MOUNT_GROUP_ID}", "--clear-groups"]
+            # It is anonymous, so it does not count as a second client that could move the shard.
+            fsck = cluster.spawn("fsck", command_prefix=prefix)
             start_time = time.monotonic()
             (scenario.mounts[0] / "relayed").write_text("content")
             print(f"max_stall_s={time.monotonic() - start_time:.1f}")
@@ -253,6 +256,8 @@ def test_server_that_only_one_client_cannot_reach(cluster: Cluster) -> None:
                 ),
                 f"status reports that a client cannot reach {active}",
             )
+            output, _ = fsck.communicate(timeout=DEFAULT_TIMEOUT_S)
+            assert fsck.returncode == 0, output
             scenario.recorder.wait_for_progress()
         status = cluster.get_status()
         assert status["recent_evictions"] == []

@@ -91,15 +91,25 @@ TEST_F(PartialFailureTest, NewLeaderCountsTheSilenceDuringItsElection) {
   EXPECT_EQ(map().shards()[0].active().name(), "m2");
 }
 
-TEST_F(PartialFailureTest, NewLeaderDoesNotMarkAServerDownThatOnlyItCannotReach) {
+TEST_F(PartialFailureTest, NewLeaderMarksAServerThatOnlyItCannotReachDownAfterTheGrace) {
   const Epoch epoch = map().epoch();
   service.leader()->CutPower();
   ASSERT_TRUE(
       simulator.RunUntil([&] { return simulator.GetTracePointCount("map.leader_elected") == 2; }));
   simulator.network().Partition(GetProcess("m1"), *service.leader());
+  simulator.RunFor(7s);
+  EXPECT_EQ(map().epoch(), epoch);
+  EXPECT_THAT(GetProblemCodes(), testing::Contains("server_unreachable"));
+  simulator.RunFor(4s);
+  EXPECT_EQ(map().shards()[0].active().name(), "m2");
+  const Epoch failover_epoch = map().epoch();
   simulator.RunFor(20s);
   EXPECT_EQ(simulator.GetTracePointCount("map.leader_elected"), 2);
-  EXPECT_EQ(map().epoch(), epoch);
+  EXPECT_EQ(map().epoch(), failover_epoch);
+  EXPECT_THAT(GetProblemCodes(), testing::Contains("server_unreachable"));
+  GetProcess("m1").CutPower();
+  simulator.RunFor(3s);
+  EXPECT_THAT(GetProblemCodes(), testing::Not(testing::Contains("server_unreachable")));
 }
 
 TEST_F(PartialFailureTest, OverloadOfEveryProcessCausesNoElectionOrFailover) {
