@@ -310,7 +310,8 @@ Witnesses ServerMonitor::ChooseWitnesses(const Address& address) {
   Witnesses witnesses{.map_addresses = server_options_.map_addresses};
   std::erase(witnesses.map_addresses, server_options_.address);
   // A server in the leader's own domain may share its network fault.
-  absl::flat_hash_set<std::string_view> used_domains = {server_options_.failure_domain};
+  absl::flat_hash_set<std::string_view> used_domains;
+  used_domains.insert(server_options_.failure_domain);  // A braced list would view a copy.
   auto entry = std::next(servers_.begin(),
                          static_cast<ptrdiff_t>(rpc_.runtime().GetRandom(servers_.size() + 1)));
   for (size_t count = 0;
