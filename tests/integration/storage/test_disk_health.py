@@ -54,7 +54,10 @@ def test_node_with_a_slow_disk_is_named_and_stays_up(
     cluster: Cluster, disk_faults: DiskFaultInjector
 ) -> None:
     disk_faults.set_fault("storage-1", DiskFault(write_delay_ms=500))
-    write_until_reported(cluster, cluster.mount().path, "disk_slow", "storage-1")
+    disk_faults.set_fault("metadata-1", DiskFault(write_delay_ms=500))
+    mount = cluster.mount()
+    for name in ("storage-1", "metadata-1"):
+        write_until_reported(cluster, mount.path, "disk_slow", name)
     assert list_down_nodes(cluster) == []
 
 
