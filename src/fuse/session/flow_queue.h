@@ -14,6 +14,7 @@ namespace epochfs::fuse {
 
 struct QueuedRequest {
   uint64_t request_id = 0;  // Increases with the arrival.
+  uint32_t thread_id = 0;
   uint32_t cost = 0;
   // Any fixed order of the threads. Not set if the thread may hold a directory's lock.
   std::optional<uint32_t> thread_rank;
@@ -35,8 +36,15 @@ class FlowQueue {
   static constexpr uint64_t kRankedInterval = 64;
   // One of this many ranked requests is the oldest.
   static constexpr uint64_t kFifoInterval = 16;
+  // A flow has requests that the mount has yet to read only if its threads have recently
+  // alternated.
+  static constexpr Duration kMaxThreadChangeInterval = 100ms;
 
-  void AddRequest(QueuedRequest request);
+  // On a slow host, most threads wait for a core or in the kernel's queue, so this queue stays
+  // short. `is_host_slow` therefore overloads the flow too, until it has no ranked request left.
+  void AddRequest(QueuedRequest request, bool is_host_slow = false);
+  // Returns whether the next request should wait while the kernel's queue has others.
+  bool ShouldYieldToUnreadRequests(TimePoint now) const;
   // Requires !empty().
   QueuedRequest TakeNextRequest();
   std::optional<QueuedRequest> RemoveRequest(uint64_t request_id);
@@ -51,6 +59,9 @@ class FlowQueue {
   absl::btree_set<std::pair<uint32_t, uint64_t>> ranks_;      // With the request id.
   uint64_t ranked_take_count_ = 0;
   uint64_t take_count_ = 0;
+  bool is_host_slow_ = false;
+  std::optional<uint32_t> last_thread_id_;
+  TimePoint thread_change_time_ = TimePoint::min();  // Of an unranked request.
 };
 
 }  // namespace epochfs::fuse

@@ -17,6 +17,8 @@ constexpr int kMaxStartCountPerIteration = 32;
 // A read or a write costs one more unit of RequestQueue for this many bytes.
 constexpr uint32_t kBytesPerCostUnit = 256 * kKiB;
 constexpr Duration kBarrierTimeout = 5s;
+// A receiver thread can empty the kernel's queue without waking the event loop.
+constexpr Duration kYieldPollInterval = 5ms;
 
 template <typename Struct>
 Struct ReadStruct(const Bytes& message, size_t offset = sizeof(fuse_in_header)) {
@@ -72,11 +74,13 @@ Task<Status> RequestDispatcher::ServeRequests(fuse_session* session, KernelNode 
   session_ = session;
   reader_.emplace(runtime_, fuse_session_fd(session_), root, responder_);
   const absl::Cleanup stop_watching = [this] { reader_->StopWatching(); };
+  bool has_started_request = false;  // In the last attempt.
   while (true) {
     if (queue_.empty()) {
       co_await reader_->WaitForRequests();
     } else {
-      const Duration timeout = queue_.has_ready_flow() ? 0s : RequestQueue::kCostTimeout;
+      Duration timeout = RequestQueue::kCostTimeout;
+      if (queue_.has_ready_flow()) timeout = has_started_request ? 0s : kYieldPollInterval;
       co_await RunUntil(runtime_.WaitUntil(flow_became_ready_, runtime_.GetDeadline(timeout)),
                         reader_->WaitForRequests());
     }
@@ -86,7 +90,9 @@ Task<Status> RequestDispatcher::ServeRequests(fuse_session* session, KernelNode 
       if (fuse_session_exited(session_) != 0) co_return {};
       const TimePoint now = runtime_.GetTime();
       queue_.ExpireCosts(now);
-      std::optional<RequestQueue::Entry> entry = queue_.StartNextRequest(now);
+      std::optional<RequestQueue::Entry> entry =
+          queue_.StartNextRequest(now, [this] { return HasUnreadRequests(); });
+      has_started_request = entry.has_value();
       if (!entry) break;
       queue_delay_ = now - entry->arrival_time;
       StartRequest(std::move(entry->message));
@@ -150,10 +156,12 @@ void RequestDispatcher::RouteRequest(Bytes message, TimePoint now) {
   const bool is_contended = is_contended_(KernelNode(header.nodeid).inode());
   queue_.AddRequest(is_contended ? ~header.nodeid : GetProcessId(static_cast<pid_t>(header.pid)),
                     {.request_id = header.unique,
+                     .thread_id = header.pid,
                      .cost = is_contended ? 0 : *cost,
                      .thread_rank = GetThreadRank(header),
                      .arrival_time = now,
-                     .message = std::move(message)});
+                     .message = std::move(message)},
+                    is_host_slow_());
 }
 
 void RequestDispatcher::StartRequest(Bytes message) {
