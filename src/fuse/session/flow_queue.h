@@ -18,6 +18,7 @@ struct QueuedRequest {
   uint32_t cost = 0;
   // Any fixed order of the threads. Not set if the thread may hold a directory's lock.
   std::optional<uint32_t> thread_rank;
+  bool is_open = false;  // Of a file or a directory.
   TimePoint arrival_time;
   Bytes message;
 };
@@ -42,6 +43,8 @@ class FlowQueue {
 
   // On a slow host, most threads wait for a core or in the kernel's queue, so this queue stays
   // short. `is_host_slow` therefore overloads the flow too, until it has no ranked request left.
+  // That alone delays only opens, so that a file in progress releases its grant early. See
+  // journal/overloaded-hosts.md.
   void AddRequest(QueuedRequest request, bool is_host_slow = false);
   // Returns whether the next request should wait while the kernel's queue has others.
   bool ShouldYieldToUnreadRequests(TimePoint now) const;
@@ -52,6 +55,9 @@ class FlowQueue {
   bool empty() const { return unranked_requests_.empty() && ranked_requests_.empty(); }
 
  private:
+  bool IsLong() const {
+    return unranked_requests_.size() + ranked_requests_.size() > kMaxFifoCount;
+  }
   QueuedRequest TakeRankedRequest(uint64_t request_id);
 
   std::list<QueuedRequest> unranked_requests_;

@@ -159,6 +159,7 @@ void RequestDispatcher::RouteRequest(Bytes message, TimePoint now) {
                      .thread_id = header.pid,
                      .cost = is_contended ? 0 : *cost,
                      .thread_rank = GetThreadRank(header),
+                     .is_open = header.opcode == FUSE_OPEN || header.opcode == FUSE_OPENDIR,
                      .arrival_time = now,
                      .message = std::move(message)},
                     is_host_slow_());

@@ -29,7 +29,8 @@ class RequestQueueTest : public testing::Test {
     queue_.AddRequest(/*flow_id=*/1,
                       {.request_id = thread_id,
                        .thread_id = thread_id,
-                       .thread_rank = is_ranked ? std::optional(thread_id) : std::nullopt},
+                       .thread_rank = is_ranked ? std::optional(thread_id) : std::nullopt,
+                       .is_open = is_ranked},
                       is_host_slow);
   }
 
@@ -62,12 +63,13 @@ TEST_F(RequestQueueTest, BlockedRequestStopsCountingOnce) {
   EXPECT_THAT(StartRequests(RequestQueue::kCostTimeout), IsEmpty());
 }
 
-TEST_F(RequestQueueTest, RankedRequestsOfASlowHostWaitUntilTheKernelHasNoOthers) {
+TEST_F(RequestQueueTest, OpensOfASlowHostWaitUntilTheKernelHasNoOthers) {
   AddThreadRequest(13, /*is_ranked=*/true);
   AddThreadRequest(12, /*is_ranked=*/true);
   AddThreadRequest(14, /*is_ranked=*/false);
+  queue_.AddRequest(1, {.request_id = 15, .thread_id = 15, .thread_rank = 15}, true);  // A write.
   AddRequests(2, {20, 21});
-  EXPECT_THAT(StartRequests(), ElementsAre(14, 20, 21));
+  EXPECT_THAT(StartRequests(), ElementsAre(14, 20, 15, 21));
   AddThreadRequest(11, /*is_ranked=*/true, /*is_host_slow=*/false);
   EXPECT_THAT(StartRequests(), IsEmpty()) << "the wait of the others has made the host fast";
   has_unread_requests_ = false;
