@@ -130,7 +130,6 @@ Task<Status> ServeMount(SystemRuntime& runtime, Client& client, MountOptions opt
         started.error().message);
   }
   if (mount.has_write_privileges) mount.directory_timeouts.Enable();
-  mount.dispatcher.SetSlowHostPredicate([&mount] { return mount.directory_timeouts.IsHostSlow(); });
   options.on_mounted();
   if (const auto last_mount = fuse::ReadFileIdentity(mount_points.back());
       last_mount && last_mount->device != mount.device)

@@ -15,8 +15,6 @@ constexpr Duration kSweepPollDelay = 1s;
 // A shorter grant could end before the entry expires, so that walks would have to confirm it.
 constexpr Duration kMinLeaseDuration = 600ms;
 constexpr int kSmoothingSampleCount = 16;
-constexpr Duration kMinSlowStepDelay = 4ms;
-constexpr Duration kSlowHostDuration = 2s;
 constexpr size_t kMaxEntryCount = 16384;
 // A thread in uninterruptible sleep may be reclaiming memory before it stores its reply.
 constexpr Duration kMaxReclaimDuration = 1s;
@@ -77,13 +75,9 @@ Duration DirectoryTimeouts::GrantEntryTimeout(CallingThread& request, const Loca
 Duration DirectoryTimeouts::ChooseTimeout(Duration step_delay) {
   step_delay = std::min(step_delay, kMaxEntryTimeout / kStepCountPerTimeout);
   mean_step_delay_ += (step_delay - mean_step_delay_) / kSmoothingSampleCount;
-  step_delay = std::min(step_delay, mean_step_delay_);
-  if (step_delay >= kMinSlowStepDelay)
-    slow_host_end_time_ = runtime_.GetDeadline(kSlowHostDuration);
-  return std::max(kStepCountPerTimeout * step_delay, kEntryTimeout);
+  const Duration timeout = kStepCountPerTimeout * std::min(step_delay, mean_step_delay_);
+  return std::max(timeout, kEntryTimeout);
 }
-
-bool DirectoryTimeouts::IsHostSlow() const { return runtime_.GetTime() < slow_host_end_time_; }
 
 Task<> DirectoryTimeouts::WaitForOutdatedEntries(KernelNode directory) {
   for (const std::shared_ptr<PendingMove>& move : ListMovesInto(directory.inode()))

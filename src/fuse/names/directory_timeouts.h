@@ -42,8 +42,6 @@ class DirectoryTimeouts final : public ExportObserver {
   // Requires the privileges to inspect every caller.
   void Enable();
   bool is_enabled() const { return is_enabled_; }
-  // Returns whether the recent steps of path walks took hundreds of times their CPU time.
-  bool IsHostSlow() const;
 
   // Call it directly before a reply that the event loop writes, and send its result.
   // The kernel must already have `node` at `location`, so that it stores the reply without
@@ -128,7 +126,6 @@ class DirectoryTimeouts final : public ExportObserver {
   const std::function<void()> apply_table_hits_;
   bool is_enabled_ = false;
   Duration mean_step_delay_{};
-  TimePoint slow_host_end_time_ = TimePoint::min();
   EntryMap entries_;
   std::vector<std::shared_ptr<PendingMove>> pending_moves_;
   GenerationalMap<InodeId, TimePoint, 3'500> entry_suspensions_;  // End times, by parent.

@@ -4,13 +4,8 @@
 
 namespace epochfs::fuse {
 
-void FlowQueue::AddRequest(QueuedRequest request, bool is_host_slow) {
-  is_host_slow_ = is_host_slow || (is_host_slow_ && !ranked_requests_.empty());
-  const bool is_other_thread = last_thread_id_.value_or(request.thread_id) != request.thread_id;
-  last_thread_id_ = request.thread_id;
-  if (is_host_slow_ && !IsLong() && !request.is_open) request.thread_rank.reset();
+void FlowQueue::AddRequest(QueuedRequest request) {
   if (!request.thread_rank) {
-    if (is_other_thread) thread_change_time_ = request.arrival_time;
     unranked_requests_.push_back(std::move(request));
     return;
   }
@@ -19,13 +14,8 @@ void FlowQueue::AddRequest(QueuedRequest request, bool is_host_slow) {
   ranked_requests_.emplace(request_id, std::move(request));
 }
 
-bool FlowQueue::ShouldYieldToUnreadRequests(TimePoint now) const {
-  return is_host_slow_ && unranked_requests_.empty() &&
-         now < thread_change_time_ + kMaxThreadChangeInterval;
-}
-
 QueuedRequest FlowQueue::TakeNextRequest() {
-  const bool is_overloaded = is_host_slow_ || IsLong();
+  const bool is_overloaded = unranked_requests_.size() + ranked_requests_.size() > kMaxFifoCount;
   bool is_ranked = !ranked_requests_.empty();
   if (is_ranked && !unranked_requests_.empty()) {
     is_ranked = is_overloaded

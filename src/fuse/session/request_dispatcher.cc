@@ -17,8 +17,6 @@ constexpr int kMaxStartCountPerIteration = 32;
 // A read or a write costs one more unit of RequestQueue for this many bytes.
 constexpr uint32_t kBytesPerCostUnit = 256 * kKiB;
 constexpr Duration kBarrierTimeout = 5s;
-// A receiver thread can empty the kernel's queue without waking the event loop.
-constexpr Duration kYieldPollInterval = 5ms;
 
 template <typename Struct>
 Struct ReadStruct(const Bytes& message, size_t offset = sizeof(fuse_in_header)) {
@@ -74,13 +72,11 @@ Task<Status> RequestDispatcher::ServeRequests(fuse_session* session, KernelNode 
   session_ = session;
   reader_.emplace(runtime_, fuse_session_fd(session_), root, responder_);
   const absl::Cleanup stop_watching = [this] { reader_->StopWatching(); };
-  bool has_started_request = false;  // In the last attempt.
   while (true) {
     if (queue_.empty()) {
       co_await reader_->WaitForRequests();
     } else {
-      Duration timeout = RequestQueue::kCostTimeout;
-      if (queue_.has_ready_flow()) timeout = has_started_request ? 0s : kYieldPollInterval;
+      const Duration timeout = queue_.has_ready_flow() ? 0s : RequestQueue::kCostTimeout;
       co_await RunUntil(runtime_.WaitUntil(flow_became_ready_, runtime_.GetDeadline(timeout)),
                         reader_->WaitForRequests());
     }
@@ -90,9 +86,7 @@ Task<Status> RequestDispatcher::ServeRequests(fuse_session* session, KernelNode 
       if (fuse_session_exited(session_) != 0) co_return {};
       const TimePoint now = runtime_.GetTime();
       queue_.ExpireCosts(now);
-      std::optional<RequestQueue::Entry> entry =
-          queue_.StartNextRequest(now, [this] { return HasUnreadRequests(); });
-      has_started_request = entry.has_value();
+      std::optional<RequestQueue::Entry> entry = queue_.StartNextRequest(now);
       if (!entry) break;
       queue_delay_ = now - entry->arrival_time;
       StartRequest(std::move(entry->message));
@@ -156,13 +150,10 @@ void RequestDispatcher::RouteRequest(Bytes message, TimePoint now) {
   const bool is_contended = is_contended_(KernelNode(header.nodeid).inode());
   queue_.AddRequest(is_contended ? ~header.nodeid : GetProcessId(static_cast<pid_t>(header.pid)),
                     {.request_id = header.unique,
-                     .thread_id = header.pid,
                      .cost = is_contended ? 0 : *cost,
                      .thread_rank = GetThreadRank(header),
-                     .is_open = header.opcode == FUSE_OPEN || header.opcode == FUSE_OPENDIR,
                      .arrival_time = now,
-                     .message = std::move(message)},
-                    is_host_slow_());
+                     .message = std::move(message)});
 }
 
 void RequestDispatcher::StartRequest(Bytes message) {

@@ -30,10 +30,6 @@ class RequestDispatcher {
   // `handler` runs between the receipt of requests and the start of the queued ones.
   // Its argument tells whether the event loop has answered requests from the ReplyTable.
   void SetBatchHandler(std::function<void(bool)> handler) { batch_handler_ = std::move(handler); }
-  // See FlowQueue::AddRequest.
-  void SetSlowHostPredicate(std::function<bool()> predicate) {
-    is_host_slow_ = std::move(predicate);
-  }
   // Runs until the file system is unmounted.
   Task<Status> ServeRequests(fuse_session* session, KernelNode root);
   // Call before the session is destroyed, while it still serves requests.
@@ -62,7 +58,6 @@ class RequestDispatcher {
   std::function<bool(InodeId)> is_contended_;
   TableResponder* responder_;
   std::function<void(bool)> batch_handler_;
-  std::function<bool()> is_host_slow_ = [] { return false; };
   fuse_session* session_ = nullptr;
   std::optional<DeviceReader> reader_;
   uint64_t last_marker_id_ = 0;

@@ -1,26 +1,19 @@
 #include "fuse/session/request_queue.h"
 
-#include <algorithm>
-
 namespace epochfs::fuse {
 
-void RequestQueue::AddRequest(uint64_t flow_id, Entry entry, bool is_host_slow) {
+void RequestQueue::AddRequest(uint64_t flow_id, Entry entry) {
   Flow& flow = flows_[flow_id];
   flow.id = flow_id;
-  flow.entries.AddRequest(std::move(entry), is_host_slow);
+  flow.entries.AddRequest(std::move(entry));
   ++queued_count_;
   UpdateFlow(flow);
 }
 
-std::optional<RequestQueue::Entry> RequestQueue::StartNextRequest(
-    TimePoint now, absl::FunctionRef<bool()> has_unread_requests) {
-  auto position = std::ranges::find_if(ready_flows_, [now](const Flow* flow) {
-    return !flow->entries.ShouldYieldToUnreadRequests(now);
-  });
-  if (position != ready_flows_.begin() && !has_unread_requests()) position = ready_flows_.begin();
-  if (position == ready_flows_.end()) return std::nullopt;
-  Flow& flow = **position;
-  ready_flows_.erase(position);
+std::optional<RequestQueue::Entry> RequestQueue::StartNextRequest(TimePoint now) {
+  if (ready_flows_.empty()) return std::nullopt;
+  Flow& flow = *ready_flows_.front();
+  ready_flows_.pop_front();
   flow.is_ready = false;
   Entry entry = flow.entries.TakeNextRequest();
   --queued_count_;

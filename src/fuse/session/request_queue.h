@@ -2,7 +2,6 @@
 
 #include <absl/container/flat_hash_map.h>
 #include <absl/container/node_hash_map.h>
-#include <absl/functional/function_ref.h>
 
 #include <deque>
 #include <optional>
@@ -24,10 +23,9 @@ class RequestQueue {
 
   using Entry = QueuedRequest;
 
-  void AddRequest(uint64_t flow_id, Entry entry, bool is_host_slow = false);
-  // Returns nullopt unless has_ready_flow(), or if each ready flow yields to the kernel's queue.
-  std::optional<Entry> StartNextRequest(
-      TimePoint now, absl::FunctionRef<bool()> has_unread_requests = [] { return false; });
+  void AddRequest(uint64_t flow_id, Entry entry);
+  // Returns nullopt unless has_ready_flow().
+  std::optional<Entry> StartNextRequest(TimePoint now);
   // Returns nullopt if the request is not queued.
   std::optional<Entry> RemoveRequest(uint64_t request_id);
   // Ignores a request that is not counted.

@@ -106,15 +106,11 @@ TEST_F(DirectoryTimeoutsTest, WalkWaitsForAWholeTimeoutAfterADelayedThreadStores
 TEST_F(DirectoryTimeoutsTest, OnlyRepeatedlySlowStepsLengthenTheTimeout) {
   simulator_.RunFor(2s);  // The grant gets its full lease once the shard has recorded it.
   EXPECT_EQ(ReplyToDelayedLookup(500ms), kEntryTimeout);
-  EXPECT_FALSE(timeouts_.IsHostSlow());
   for (int count = 0; count < 64; ++count) ReplyToDelayedLookup(8ms);
   EXPECT_NEAR(ToSeconds(ReplyToDelayedLookup(8ms)), 0.8, 0.02);
   for (int count = 0; count < 64; ++count) ReplyToDelayedLookup(30ms);
   EXPECT_LE(ReplyToDelayedLookup(30ms), DirectoryTimeouts::kMaxEntryTimeout);
-  EXPECT_TRUE(timeouts_.IsHostSlow());
-  simulator_.RunFor(3s);
   EXPECT_EQ(ReplyToDelayedLookup(1ms), kEntryTimeout);
-  EXPECT_FALSE(timeouts_.IsHostSlow());
 }
 
 TEST_F(DirectoryTimeoutsTest, WalkWaitsForALongTimeoutThatAShortOneHasFollowed) {

@@ -19,22 +19,11 @@ class RequestQueueTest : public testing::Test {
   std::vector<uint64_t> StartRequests(Duration elapsed_time = 0s) {
     queue_.ExpireCosts(TimePoint(elapsed_time));
     std::vector<uint64_t> request_ids;
-    const auto has_unread_requests = [this] { return has_unread_requests_; };
-    while (const auto entry = queue_.StartNextRequest(TimePoint(elapsed_time), has_unread_requests))
+    while (const auto entry = queue_.StartNextRequest(TimePoint(elapsed_time)))
       request_ids.push_back(entry->request_id);
     return request_ids;
   }
-  // The request's id is `thread_id`.
-  void AddThreadRequest(uint32_t thread_id, bool is_ranked, bool is_host_slow = true) {
-    queue_.AddRequest(/*flow_id=*/1,
-                      {.request_id = thread_id,
-                       .thread_id = thread_id,
-                       .thread_rank = is_ranked ? std::optional(thread_id) : std::nullopt,
-                       .is_open = is_ranked},
-                      is_host_slow);
-  }
 
-  bool has_unread_requests_ = true;
   RequestQueue queue_;
 };
 
@@ -61,35 +50,6 @@ TEST_F(RequestQueueTest, BlockedRequestStopsCountingOnce) {
   EXPECT_THAT(StartRequests(RequestQueue::kCostTimeout), ElementsAre(11));
   queue_.FinishRequest(10);
   EXPECT_THAT(StartRequests(RequestQueue::kCostTimeout), IsEmpty());
-}
-
-TEST_F(RequestQueueTest, OpensOfASlowHostWaitUntilTheKernelHasNoOthers) {
-  AddThreadRequest(13, /*is_ranked=*/true);
-  AddThreadRequest(12, /*is_ranked=*/true);
-  AddThreadRequest(14, /*is_ranked=*/false);
-  queue_.AddRequest(1, {.request_id = 15, .thread_id = 15, .thread_rank = 15}, true);  // A write.
-  AddRequests(2, {20, 21});
-  EXPECT_THAT(StartRequests(), ElementsAre(14, 20, 15, 21));
-  AddThreadRequest(11, /*is_ranked=*/true, /*is_host_slow=*/false);
-  EXPECT_THAT(StartRequests(), IsEmpty()) << "the wait of the others has made the host fast";
-  has_unread_requests_ = false;
-  EXPECT_THAT(StartRequests(), ElementsAre(11, 12, 13));
-}
-
-TEST_F(RequestQueueTest, UnreadRequestsOfOtherFlowsDelayAFlowOnlyBriefly) {
-  AddThreadRequest(10, /*is_ranked=*/true);
-  AddThreadRequest(11, /*is_ranked=*/false);
-  EXPECT_THAT(StartRequests(), ElementsAre(11));
-  EXPECT_THAT(StartRequests(FlowQueue::kMaxThreadChangeInterval), ElementsAre(10));
-}
-
-TEST_F(RequestQueueTest, NeitherAFastHostNorASingleThreadWaitsForUnreadRequests) {
-  AddThreadRequest(10, /*is_ranked=*/true, /*is_host_slow=*/false);
-  AddThreadRequest(11, /*is_ranked=*/false, /*is_host_slow=*/false);
-  EXPECT_THAT(StartRequests(), ElementsAre(10, 11));
-  AddThreadRequest(12, /*is_ranked=*/false);
-  AddThreadRequest(12, /*is_ranked=*/true);
-  EXPECT_THAT(StartRequests(), ElementsAre(12, 12));
 }
 
 TEST_F(RequestQueueTest, RemovedRequestDoesNotStart) {
