@@ -17,9 +17,9 @@ bool ContainerCompactor::LiveRecord::IsCurrent() const {
   return current != nullptr && *current == location;
 }
 
-Task<> ContainerCompactor::Compact(ContainerHeader container, bool is_retry) {
+Task<> ContainerCompactor::Compact(ContainerHeader container, bool is_retry, BatchPause pause) {
   uint64_t damaged_bytes = 0;
-  const Status status = co_await RelocateRecords(container, damaged_bytes);
+  const Status status = co_await RelocateRecords(container, pause, damaged_bytes);
   if (index_.usage().GetLiveBytes(container.id) <= damaged_bytes || is_retry ||
       HasErrorCode(status, ErrorCode::kNoSpace)) {
     co_return;
@@ -29,13 +29,12 @@ Task<> ContainerCompactor::Compact(ContainerHeader container, bool is_retry) {
   damage_.RequestScrub();
 }
 
-Task<Status> ContainerCompactor::RelocateRecords(ContainerHeader container,
+Task<Status> ContainerCompactor::RelocateRecords(ContainerHeader container, const BatchPause& pause,
                                                  uint64_t& damaged_bytes) {
   ContainerScanner scanner(containers_, container);
   std::vector<LiveRecord> batch;
   uint64_t batch_size = 0;
   const auto relocate_batch = [&]() -> Task<Status> {
-    batch_size = 0;
     CO_ASSIGN_OR_RETURN(const uint64_t size, co_await RelocateBatch(std::exchange(batch, {}),
                                                                     CachePolicy::kBypassCache));
     damaged_bytes += size;
@@ -52,6 +51,8 @@ Task<Status> ContainerCompactor::RelocateRecords(ContainerHeader container,
     batch.push_back(std::move(record));
     if (batch_size >= std::min(kBatchSize, index_.usage().GetLiveBytes(container.id))) {
       CO_RETURN_IF_ERROR(co_await relocate_batch());
+      if (index_.usage().GetLiveBytes(container.id) > 0) co_await pause(batch_size);
+      batch_size = 0;
     }
   }
   co_return co_await relocate_batch();

@@ -174,6 +174,7 @@ Result<CommitPtr> LocalStore::Append(Segment& segment, const Record& record,
   }
   RETURN_IF_ERROR(CheckSpace(record, space_class));
   defragmenter_.ScheduleCheck(segment);
+  if (HoldsFileData(log)) reclaimer_.RecordClientWrite();
   return writer_.AppendRecord(segment, record, log);
 }
 

@@ -15,6 +15,10 @@ constexpr Duration kFreeFileLifetime = 30s;
 constexpr Duration kOldContainerAge = 30s;
 // Covers the encoding of a segment, its shard's next checkpoint and the deletion of its replicas.
 constexpr Duration kPostponementDuration = 1min;
+// 0.5 MiB a second. Coding leaves about 0.3 bytes to copy for each byte that it encodes. See
+// journal/coding-beside-writers.md.
+constexpr Duration kBusyTimePerByte = 1900ns;
+constexpr Duration kBusyDuration = 5s;
 constexpr Duration kCompactionRetryDelay = 10s;
 
 // A compaction itself leaves up to this much padding, so less is not worth it.
@@ -72,6 +76,8 @@ void SpaceReclaimer::PostponeCompaction(const Segment& segment) {
     postponement_end_times_[record.container_id] = end_time;
 }
 
+void SpaceReclaimer::RecordClientWrite() { busy_end_time_ = runtime_.GetDeadline(kBusyDuration); }
+
 Task<Status> SpaceReclaimer::RunCompactionOnce() {
   const Container* victim = nullptr;
   while ((victim = ChooseVictim()) == nullptr) co_await compaction_requested_.Wait();
@@ -90,10 +96,20 @@ Task<Status> SpaceReclaimer::CompactContainer(ContainerHeader container) {
   if (container.log == LogKind::kDeletion) {
     CO_RETURN_IF_ERROR(co_await checkpointer_.WriteFullCheckpoint());
   } else {
-    co_await compactor_.Compact(container, /*is_retry=*/retry_times_.contains(container.id));
+    co_await compactor_.Compact(
+        container, /*is_retry=*/retry_times_.contains(container.id),
+        std::bind_front(&SpaceReclaimer::PauseAfterBatch, this, container.id));
     runtime_.ReachTracePoint("storage.container_compacted");
   }
   co_return co_await ReleaseDeadContainers();
+}
+
+Task<> SpaceReclaimer::PauseAfterBatch(ContainerId id, uint64_t size) {
+  const TimePoint end_time = runtime_.GetDeadline(static_cast<int64_t>(size) * kBusyTimePerByte);
+  while (postponement_end_times_.contains(id) && GetPressure() == Pressure::kNone &&
+         runtime_.GetTime() < std::min(end_time, busy_end_time_)) {
+    co_await runtime_.WaitUntil(compaction_requested_, std::min(end_time, busy_end_time_));
+  }
 }
 
 SpaceReclaimer::Pressure SpaceReclaimer::GetPressure() const {

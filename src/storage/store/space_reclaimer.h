@@ -36,6 +36,8 @@ class SpaceReclaimer {
   // Treats the containers of `segment`, which is about to be coded, as young. Coding follows the
   // order of the writes, so it soon releases their other large segments too.
   void PostponeCompaction(const Segment& segment);
+  // Call it for each append of a client's file data.
+  void RecordClientWrite();
   // Returns whether waiting can reduce the occupied space.
   bool CanReclaim() const { return is_compacting_ || ChooseVictim() != nullptr; }
   Condition& space_released() { return space_released_; }
@@ -54,6 +56,8 @@ class SpaceReclaimer {
   // Returns the container with the largest share of garbage that is worth compacting now, if any.
   const Container* ChooseVictim() const;
   Task<Status> CompactContainer(ContainerHeader container);
+  // Slows the compaction that follows coding, while clients write and space is not short.
+  Task<> PauseAfterBatch(ContainerId id, uint64_t size);
 
   Runtime& runtime_;
   const SpaceLimits& limits_;
@@ -64,6 +68,7 @@ class SpaceReclaimer {
   IndexCheckpointer& checkpointer_;
   ContainerCompactor compactor_;
   TimePoint next_flush_time_ = TimePoint::min();
+  TimePoint busy_end_time_ = TimePoint::min();
   bool is_compacting_ = false;
   absl::btree_map<ContainerId, TimePoint> retry_times_;  // For compactions that failed.
   absl::btree_map<ContainerId, TimePoint> postponement_end_times_;

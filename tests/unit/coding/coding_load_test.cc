@@ -64,5 +64,32 @@ TEST(CodingLoadTest, ContainersAreNotCompactedWhileTheirSegmentsAreCodedOneByOne
   EXPECT_LT(GetMetric("compacted_bytes_total") - initial_bytes, kMiB);
 }
 
+TEST(CodingLoadTest, CompactionAfterCodingIsSlowOnlyWhileClientsWrite) {
+  constexpr size_t kNodeCount = 6;
+  constexpr size_t kFileCount = 48;
+  constexpr size_t kReplicatedFileSize = 512 * kKiB;
+  CodingFixture fixture(kNodeCount, {.quota_bytes = 8 * kGiB});
+  for (size_t index = 0; index < kFileCount; ++index) {
+    fixture.AddFile(kMiB);
+    fixture.AddFile(kReplicatedFileSize);
+  }
+  const double initial_bytes = GetMetric("compacted_bytes_total");
+  const auto get_compacted_bytes = [&] {
+    return GetMetric("compacted_bytes_total") - initial_bytes;
+  };
+  ASSERT_OK(fixture.SetCoding(true, /*delay_seconds=*/0, /*min_size_bytes=*/kMiB));
+  fixture.simulator().RunFor(50s);
+  {
+    TaskScope writer;
+    writer.Spawn(WriteSmallFiles(fixture));
+    ASSERT_TRUE(fixture.RunUntil([&] { return get_compacted_bytes() > kMiB; }));
+    fixture.simulator().RunFor(4s);
+    EXPECT_LT(get_compacted_bytes(), kNodeCount * 4 * kMiB);
+  }
+  fixture.simulator().RunFor(11s);
+  EXPECT_GE(get_compacted_bytes(), kFileCount * kReplicatedFileSize * kReplicaCount);
+  fixture.ExpectFilesIntact();
+}
+
 }  // namespace
 }  // namespace epochfs
