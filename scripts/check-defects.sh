@@ -121,4 +121,6 @@ check_defect 'the same concurrency for any node count' coding_test '*.BusyNodesE
   src/metadata/coding/segment_coder.cc '2 * map.nodes().size()' '0 * map.nodes().size()'
 check_defect 'compacting what is about to be coded' coding_test '*.ContainersAreNotCompacted*' \
   src/storage/store/space_reclaimer.cc 'kPostponementDuration = 1min' 'kPostponementDuration = 0s'
+check_defect 'compacting at full speed after coding' coding_test '*.CompactionAfterCoding*' \
+  src/storage/store/space_reclaimer.cc 'kBusyTimePerByte = 1900ns' 'kBusyTimePerByte = 0ns'
 exit "$exit_code"

@@ -16,10 +16,14 @@ namespace {
 constexpr Duration kMapTimeout = 4s;
 constexpr Duration kAppendTimeout = 15s;
 // Each source byte is read once and written at least 1.25 times. While clients write to it, a node
-// encodes 2 MiB a second, or 32 MiB if some node is nearly full. See
+// encodes 1.2 MiB a second, or 32 MiB if some node is nearly full. See
 // journal/coding-beside-writers.md.
 constexpr Duration kBusyDuration = 5s;  // A pause of one node says little about the other members.
-constexpr Duration kBusyTimePerByte = 200ns;  // For each byte that is read or written.
+constexpr Duration kBusyTimePerByte = 350ns;  // For each byte that is read or written.
+// Shards choose the encoders at random, so a node often has no segment for a while. It then regains
+// up to this much time, with pauses of at least kMinBusyTimePerByte.
+constexpr Duration kMaxRegainedDuration = 2s;
+constexpr Duration kMinBusyTimePerByte = 200ns;
 constexpr Duration kUrgentBusyTimePerByte = 10ns;
 constexpr uint64_t kBusyReadSize = 256 * kKiB;  // A small commit may wait for one such read.
 constexpr Duration kMaxQueueDuration =
@@ -110,9 +114,15 @@ Task<Status> StripeEncoder::PauseWhileBusy(uint64_t size) {
     co_return MakeError(ErrorCode::kUnavailable, "coding is disabled at epoch={}",
                         node_epoch_.map().epoch());
   }
-  co_await connections_.runtime().Sleep(static_cast<int64_t>(size) * (policy.is_urgent()
-                                                                          ? kUrgentBusyTimePerByte
-                                                                          : kBusyTimePerByte));
+  Runtime& runtime = connections_.runtime();
+  const auto byte_count = static_cast<int64_t>(size);
+  Duration pause = byte_count * kUrgentBusyTimePerByte;
+  if (!policy.is_urgent()) {
+    const TimePoint now = runtime.GetTime();
+    paced_time_ = std::max(paced_time_, now - kMaxRegainedDuration) + byte_count * kBusyTimePerByte;
+    pause = std::max<Duration>(paced_time_ - now, byte_count * kMinBusyTimePerByte);
+  }
+  co_await runtime.Sleep(pause);
   co_return {};
 }
 

@@ -47,6 +47,7 @@ class StripeEncoder {
   LocalStore& store_;
   ContentComparer& comparer_;
   const RepairThrottle& throttle_;
+  TimePoint paced_time_ = TimePoint::min();  // The sum of the pauses at the mean rate ends here.
   Semaphore busy_mutex_{1};
   Semaphore buffer_;
 };

@@ -28,7 +28,7 @@ TEST(CodingLoadTest, OnlyOneReplicaIsRead) {
 // 556 files/s of 1 MB on 600 nodes are 0.9 MiB/s for each.
 TEST(CodingLoadTest, BusyNodesEncodeSlowlyButKeepUpWithTheDesignRate) {
   constexpr size_t kNodeCount = 24;
-  constexpr size_t kFileCount = 8 * kNodeCount;
+  constexpr size_t kFileCount = 14 * kNodeCount;
   CodingFixture fixture(kNodeCount);
   ASSERT_OK(fixture.SetCoding(true, /*delay_seconds=*/86400));
   const std::string content = fixture.DrawContent(kMiB);
@@ -41,12 +41,18 @@ TEST(CodingLoadTest, BusyNodesEncodeSlowlyButKeepUpWithTheDesignRate) {
   fixture.simulator().RunFor(10s);
   ASSERT_OK(fixture.SetCoding(true));
   ASSERT_NO_FATAL_FAILURE(fixture.RunUntilTracePoint("coding.attempt_started"));
-  fixture.simulator().RunFor(3s);
-  const double mib_per_node_second =
-      static_cast<double>(fixture.simulator().GetTracePointCount("coding.attempt_committed")) /
-      kNodeCount / 3;
-  EXPECT_GT(mib_per_node_second, 1.1);
-  EXPECT_LT(mib_per_node_second, 2.2);
+  const auto measure_mib_per_node_second = [&simulator = fixture.simulator()](Duration duration) {
+    const uint64_t initial_count = simulator.GetTracePointCount("coding.attempt_committed");
+    simulator.RunFor(duration);
+    const uint64_t count = simulator.GetTracePointCount("coding.attempt_committed") - initial_count;
+    return static_cast<double>(count) / kNodeCount / ToSeconds(duration);
+  };
+  const double initial_rate = measure_mib_per_node_second(3s);
+  EXPECT_GT(initial_rate, 1.1);
+  EXPECT_LT(initial_rate, 2.2);
+  const double sustained_rate = measure_mib_per_node_second(6s);
+  EXPECT_GT(sustained_rate, 1.0);
+  EXPECT_LT(sustained_rate, 1.3);
 }
 
 TEST(CodingLoadTest, ContainersAreNotCompactedWhileTheirSegmentsAreCodedOneByOne) {
