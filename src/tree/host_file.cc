@@ -2,12 +2,19 @@
 
 #include <dirent.h>
 #include <fcntl.h>
+#include <unistd.h>
 
 #include <cerrno>
 #include <filesystem>
-#include <memory>
+
+#include "base/units.h"
 
 namespace epochfs::tree {
+namespace {
+
+constexpr size_t kListingBufferSize = 32 * kKiB;
+
+}  // namespace
 
 std::string HostFile::GetStablePath() const {
   return fmt::format("/proc/self/fd/{}", descriptor.get());
@@ -48,25 +55,35 @@ Result<RootPath> OpenRootPath(const std::string& path) {
   return root;
 }
 
+// Unlike opendir, this asks the file system for no attributes.
 Result<std::vector<DirectoryEntry>> ListDirectory(const HostFile& directory) {
   constexpr std::string_view kAction = "cannot list";
-  const std::unique_ptr<DIR, int (*)(DIR*)> stream(opendir(directory.GetStablePath().c_str()),
-                                                   closedir);
-  if (!stream) return MakeSystemError(errno, kAction);
+  int descriptor = directory.descriptor.get();
+  FileDescriptor readable_descriptor;
+  if (lseek(descriptor, 0, SEEK_SET) < 0) {  // An O_PATH descriptor.
+    readable_descriptor =
+        FileDescriptor(open(directory.GetStablePath().c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+    descriptor = readable_descriptor.get();
+    RETURN_IF_ERROR(CheckSystemCall(descriptor, kAction));
+  }
   std::vector<DirectoryEntry> entries;
+  std::vector<char> buffer(kListingBufferSize);
   while (true) {
-    errno = 0;
-    const dirent* entry = readdir(stream.get());  // NOLINT(concurrency-mt-unsafe): own stream
-    if (entry == nullptr && errno != 0) return MakeSystemError(errno, kAction);
-    if (entry == nullptr) return entries;
-    const std::string name = entry->d_name;
-    if (name == "." || name == "..") continue;
-    bool is_directory = entry->d_type == DT_DIR;
-    if (entry->d_type == DT_UNKNOWN) {
-      const Result<HostFile> file = OpenHostFile(directory.GetChild(name), O_PATH, kAction);
-      is_directory = file && S_ISDIR(file->status.st_mode);  // The visit reports any error.
+    const ssize_t size = getdents64(descriptor, buffer.data(), buffer.size());
+    if (size == 0 || (size < 0 && errno == ENOENT)) return entries;  // ENOENT: it was removed.
+    RETURN_IF_ERROR(CheckSystemCall(size, kAction));
+    for (ssize_t offset = 0; offset < size;) {
+      const auto* entry = reinterpret_cast<const dirent64*>(&buffer[offset]);
+      offset += entry->d_reclen;
+      const std::string name = entry->d_name;
+      if (name == "." || name == "..") continue;
+      bool is_directory = entry->d_type == DT_DIR;
+      if (entry->d_type == DT_UNKNOWN) {
+        const Result<HostFile> file = OpenHostFile(directory.GetChild(name), O_PATH, kAction);
+        is_directory = file && S_ISDIR(file->status.st_mode);  // The visit reports any error.
+      }
+      entries.push_back({.name = name, .is_directory = is_directory});
     }
-    entries.push_back({.name = name, .is_directory = is_directory});
   }
 }
 

@@ -189,7 +189,7 @@ Task<bool> PrepareRemovalReply(Request& request, KernelNode file) {
 }
 
 Task<Status> RemoveLink(Request& request, KernelNode parent, std::string name) {
-  request.BeginDirectoryChange(parent);
+  request.BeginDirectoryChange(parent, /*is_removal=*/true);
   const KernelNode file = request.thread().found_file;
   CO_RETURN_IF_ERROR(co_await request.client().Unlink(request.caller(), parent.inode(), name));
   if (co_await PrepareRemovalReply(request, file)) request.AllowThreadedReply();
@@ -204,7 +204,7 @@ Task<Status> RemoveLink(Request& request, KernelNode parent, std::string name) {
 Task<Status> RunRemoval(Request& request, std::optional<DirectoryNodes::Location> source,
                         DirectoryNodes::Location target,
                         absl::FunctionRef<Task<Status>(InodeId expected_inode)> remove) {
-  request.BeginDirectoryChange(source.value_or(target).first);
+  request.BeginDirectoryChange(source.value_or(target).first, /*is_removal=*/!source);
   DirectoryNodes& nodes = request.mount().directory_nodes;
   ThreadRecord& thread = request.thread();
   const bool is_restarted = thread.IsRestartedRemoval(target.second);

@@ -43,8 +43,9 @@ bool Request::KeepAdmission() {
   return previous_trace().admission != DirectoryGate::Admission{};
 }
 
-void Request::BeginDirectoryChange(KernelNode directory) {
-  mount_.session.reply_writers().RecordDirectoryChange();
+void Request::BeginDirectoryChange(KernelNode directory, bool is_removal) {
+  // Parallel removals are limited by the event loop. See journal/tree-commands.md.
+  if (!is_removal) mount_.session.reply_writers().RecordDirectoryChange();
   directory_change_ = mount_.directory_gate.BeginChange(
       directory.inode(), thread_id(), previous_trace().admission, mount_.dispatcher.queue_delay());
 }

@@ -62,8 +62,9 @@ class Request final : public CallingThread {
   // For a lookup or a getattr, which can come between a call's admission and its change. Returns
   // whether the call is admitted.
   bool KeepAdmission();
-  // Call at the start of a request that changes entries of `directory`.
-  void BeginDirectoryChange(KernelNode directory);
+  // Call at the start of a request that changes entries of `directory`. `is_removal` is for an
+  // unlink or an rmdir.
+  void BeginDirectoryChange(KernelNode directory, bool is_removal = false);
   // Waits until the caller receives any signal.
   Task<> WaitForInterrupt() { return interrupted_.Wait(); }
 
