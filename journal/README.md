@@ -28,6 +28,7 @@ An entry describes its own time, and the [manual](../README.md#documentation) th
 - [Files that every client uses at once](hot-read-relays.md)
 - [Overloaded servers: request queues, status floods and evictions](server-overload.md)
 - [A shard that stays overloaded](overload-collapse.md)
+- [Client hosts that fall behind](overloaded-hosts.md)
 - [Packets per file](packets-per-file.md)
 
 ## Runtime and RPC

@@ -15,6 +15,8 @@ share what 4,000 do not. So, with 4,000 mounts, 32 metadata servers and 600 stor
 8. Do relays shorten the start of a burst, and what do 4,000 readers, program starts and followers of one file cost an unrelated client?
 9. With larger storage hosts and cheaper connections: what do 5 minutes at a fixed 20,000 files/s give, with a snapshot and with coding? What would the network alone allow? Are the failovers shorter?
 10. Do fewer probes of a late server shorten the start of a burst and a takeover? Only thousands of clients on this network have shown that loop.
+11. With bounded probes and mounts that [stay efficient under overload](overloaded-hosts.md), do 20,000 files/s hold for 5 minutes, and how many client hosts still fall behind? How long do the three losses stall calls at 90% of that rate?
+    One machine has neither the steal time, nor the network's cost, nor 4,000 sessions to reconnect.
 
 An eighth of the size has twice predicted too little (`lab-size-mounts.md`, `uneven-machines.md`).
 

@@ -40,7 +40,7 @@ Four mounts made directories and four removed them, while a ninth, which was sto
 | The longest | 1,254; 1,241; 756 | 58; 95; 50 |
 | The stopped mount's `stat`: median | 1,272; 1,312; 1,420 | 613; 706; 707 |
 
-This did not reproduce the stalls of `mkdir`, whose p99 was 17 to 22 ms in all six runs. Test: `StatOfASlowClientIsExactAndBarelyDelaysRemovals`.
+This did not reproduce the stalls of `mkdir`, whose p99 was 17 to 22 ms in all six runs; [a later test](../overloaded-hosts.md#mkdir-in-a-split-directory) did. Test: `StatOfASlowClientIsExactAndBarelyDelaysRemovals`.
 
 ## One pass for a directory of files
 
