@@ -44,3 +44,19 @@ the share of commits that meet a background request depends on that request's du
 The first comparisons with pacing showed no cost: 16.8 ms without coding and 16.5 with it at 556 files/s, and 30.7 and 26.0 at 1,000. But their periods without coding had
 the compaction that coding had postponed. With those periods separated, an idle Xeon machine gave 11.6 ms without either, 17.0 with coding at 32 MiB/s, and 19.5 with
 compaction at 63 MiB/s. So the limit of 10% is missed. The pace is twice what the job needs, and all 18 nodes share one disk; neither was varied.
+
+## A lower rate, and paced compaction
+
+| Change | Before | After |
+| --- | --- | --- |
+| The compaction of a container with coded segments pauses after each MiB while clients write, until three quarters of the space for file data are occupied | Full speed: 63 MiB/s on 18 nodes, at a higher p99 than coding itself | 0.5 MiB/s per node. Coding leaves about 0.3 bytes to copy for each byte |
+| The mean rate of a busy encoder | 1.8 MiB/s with segments of 16 MiB | 1.2 MiB/s, a third above the design load |
+
+Longer pauses alone failed. At 300 ns per byte instead of 200, the simulator's nodes coded 0.86 MiB/s of 1 MiB segments, less than the 0.9 that they must:
+shards choose encoders at random, so a node has no segment for a third of the time. A node now regains up to 2 s, at the old pace. It then codes 1.20 MiB/s of those segments, and the time
+of its reads and writes counts toward the pauses. The cost is that 3 PB of existing replicas take six months beside the design load instead of two or three.
+
+An experiment that was meant to separate the costs gave no answer. It switched every 2 s between nine variants: paused, without the reads, without the fragment writes,
+a slower pace, and writes of 64 KiB, 248 KiB or 1 MiB. The variant without writes left short files, which probably started a scrub on every node: the disk read 220 to 580 MiB/s in all periods, and
+no variant differed by more than the noise. The unchanged programs make no such reads. Its last 76 s, after the release of all replicas at once, did show two costs. Against 12 to 16 ms in quiet periods,
+the p99 of the run with the least steal time was 48 ms while the nodes compacted 178 MiB/s, and 58 ms while the file system discarded 1.1 GiB/s of removed containers. Removals were not paced, because replicas are normally released every 10 s.

@@ -22,7 +22,7 @@ Only the first was built.
   The same rule makes the second pass of a migration incremental.
 - **`DESTINATION` is the copy itself.** With the rule of `cp`, a repeated command would copy into the first run's result. The price is that a user
   who names the parent would merge into it, so a destination that shares no name with the source is refused.
-- **A stack of jobs, not a queue.** A breadth-first walk keeps a whole level of directories open.
+- **Each thread goes depth first.** A breadth-first walk keeps a whole level of directories open.
 - **A limit of threads per directory,** 2 for a removal and 16 for a copy. Others would only wait for the directory's lock.
 - **Files get their final mode at creation** if their directory is still private, which saves one of five commits.
 
@@ -37,6 +37,34 @@ Only the first was built.
 
 The final mode at creation took the copy with 64 threads from 3.9 s to 3.0 and 3.4. A removal costs the mount 127 us of processor time, 93 of them on
 its event loop, which limits one mount to about 10,000 a second. [docs/performance.md](../docs/performance.md#everyday-jobs) has the figures of an idle machine.
+
+## From 6.5 times toward 8
+
+On an idle machine, the first version was 6.4 and 6.5 times as fast as `cp -a` and `rm -r`. The first guess was needless requests. There were some, but the walk
+mattered too: its one stack of jobs put 16 threads into each directory of 20 files, so a copy used four directories at a time. It also kept all threads below one parent,
+whose lock each `rmdir` needs for a commit. With 20 files per `rmdir`, that allows about 20 removals at once, whatever the thread count.
+
+The mount's counters for 20,000 files in 1,011 directories, on a loaded machine, where only counts are reliable. The changes were not timed one by one on an idle machine.
+
+| Change | Per file, before | After |
+| --- | --- | --- |
+| An idle thread joins the open directory with the fewest pending items, and shares a directory's files only if nothing else is left or it has over 1,000 for each thread | 0.73 removals waited at the [directory gate](directory-lock.md) | Under 0.02 |
+| A new file takes its attributes from the creation's reply, and lists its extended attributes only if it or its source can have any | 12.5 requests for a copy | 10.6 |
+| A listing uses the open descriptor and `getdents64`; `opendir` opened the directory again and asked for its attributes | 1.30 replies from the reply table for a removal | 1.21 |
+| Removals no longer keep the [reply threads](mount-threads.md) off. Creations and renames still do, so the main job is unchanged | With the previous row: 158 and 141 us on the event loop | 151 and 129, with only some replies on threads at that low rate |
+
+A removal still costs two permission checks, a lookup and the `unlink`, because no entry or attribute has a timeout. A copy has three commits: creation, data and mtime.
+
+More threads gain nothing now. After the first two changes, on an otherwise idle 32-vCPU EPYC machine whose host withheld some CPU time, in seconds:
+
+| Threads | `copy-tree` | `remove-tree` |
+| --- | --- | --- |
+| **64** | 8.6; 9.8; 6.9 | 3.0; 3.1; 2.2 |
+| 128 | 9.8; 8.9; 7.4 | 3.1; 2.7; 2.4 |
+| 256 | 9.3; 6.9; 6.8 | 3.2; 2.4; 2.5 |
+
+One flat directory stays as slow as with `rm -r`. Moving its names to other directories needs the same lock and a commit each, a second mount needs
+privileges, and the `ioctl` above is unsafe.
 
 ## An independent test
 
