@@ -126,13 +126,13 @@ TEST(LeadershipTest, ServerThatAcquiresRepeatedlyWithoutLeadingIsReplaced) {
   FakeCluster cluster;
   cluster.SetDataQuota(kGiB);
   SimulatedEtcd::Contents& etcd = cluster.service.etcd().contents();
-  ConsensusStore::Entry& entry = etcd.entries.at("epochfs/leader");
   pb::MapLeaderRecord record;
-  ASSERT_TRUE(record.ParseFromString(entry.value));
+  ASSERT_TRUE(record.ParseFromString(etcd.entries.at("epochfs/leader").value));
   record.set_transaction_count(1);
   cluster.service.leader()->Pause();
   cluster.simulator.RunFor(100ms);
   for (int round = 0; round < 20; ++round) {
+    ConsensusStore::Entry& entry = etcd.entries.at("epochfs/leader");
     entry.value = record.SerializeAsString();
     entry.revision = ++etcd.revision;
     cluster.simulator.RunFor(500ms);
