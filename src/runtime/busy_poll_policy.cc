@@ -15,11 +15,14 @@ constexpr int kPenaltyWeight = 4;
 // With more operations in progress, a client's rate does not depend on the latency of each.
 constexpr size_t kMaxClientOperationCount = 2;
 constexpr Duration kOverlapHoldTime = 16ms;
+// About twice the time of a call that wakes two cores.
+constexpr Duration kMaxBurstInterval = 100us;
 
 }  // namespace
 
 BusyPollPolicy::Operation BusyPollPolicy::StartOperation(bool may_be_latency_bound) {
   if (!may_be_latency_bound) return nullptr;
+  is_in_burst_ = runtime_.GetTime() - last_event_time_ <= kMaxBurstInterval;
   RecordEvent();
   ++active_count_;
   return Operation(this);
@@ -28,6 +31,14 @@ BusyPollPolicy::Operation BusyPollPolicy::StartOperation(bool may_be_latency_bou
 void BusyPollPolicy::FinishOperation() {
   RecordEvent();
   --active_count_;
+  if (role_ == ProcessRole::kClient && credit_ < kMinCredit) PollDuringBurst();
+}
+
+// A caller such as Python's import computes between its bursts, and so never gains credit.
+void BusyPollPolicy::PollDuringBurst() {
+  if (!is_in_burst_ || last_event_time_ < last_overlap_time_ + kOverlapHoldTime) return;
+  runtime_.ReachTracePoint("runtime.burst_poll");
+  runtime_.BusyPollUntil(last_event_time_ + kMaxBurstInterval, /*can_share_core=*/false);
 }
 
 void BusyPollPolicy::RecordEvent() {

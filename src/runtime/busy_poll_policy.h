@@ -10,7 +10,8 @@ namespace epochfs {
 
 // Makes the event loop poll instead of block for a latency-bound caller: a program that makes its
 // next call as soon as the previous one returns. That saves the wake-up of a core for each message.
-// Infrequent, bursty or concurrent calls gain less than polling costs. See journal/polling.md.
+// Infrequent or concurrent calls gain less than polling costs. Within a short burst, only the
+// client polls, and only briefly for the next call. See journal/polling.md.
 //
 // Only a client can tell such a caller from independent arrivals, so its requests carry a mark, and
 // a server polls after each marked one. If those are infrequent, it does so only on a spare core.
@@ -33,12 +34,14 @@ class BusyPollPolicy {
 
  private:
   void FinishOperation();
+  void PollDuringBurst();
   // Call before active_count_ changes.
   void RecordEvent();
 
   Runtime& runtime_;
   ProcessRole role_;
   size_t active_count_ = 0;
+  bool is_in_burst_ = false;  // The last operation started right after the previous event.
   // The recent time in intervals that polling would have covered, minus the weighted rest.
   Duration credit_{};
   TimePoint last_event_time_;

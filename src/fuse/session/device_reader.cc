@@ -33,6 +33,8 @@ constexpr int kBacklogReadCount = 32;
 // waking another thread.
 constexpr size_t kMinLargeReadSize = 32 * kKiB;
 constexpr Duration kLargeReadSpinTimeout = 100us;
+// About the time until a caller that was just answered sends its next query.
+constexpr Duration kBusySpinTimeout = 30us;
 constexpr int kMaxThreadCount = 12;
 constexpr int kCoreCountPerThread = 4;
 // A busy mount's queue may never be empty. It is FIFO, with one request for each blocked thread.
@@ -242,6 +244,11 @@ void DeviceReader::RecordLargeRead(pid_t thread_id) {
     large_reads_end_time_ = busy_end_time_ = now + kBusyDuration;
 }
 
+Duration DeviceReader::GetSpinTimeout() const {
+  if (HasLargeReads()) return kLargeReadSpinTimeout;
+  return IsBusy() ? kBusySpinTimeout : 0s;
+}
+
 bool DeviceReader::NeedsThread() const {
   return Clock::now() < std::max(busy_end_time_.load(), path_reads_end_time_.load());
 }
@@ -277,12 +284,11 @@ void DeviceReader::ReadWhileActive(const MutableBytes& buffer) {
   const auto has_request = [this] { return WaitUntilReadable(device_, /*timeout_ms=*/0); };
   for (int read_count = 1; !is_stopped_ && error_number_ == 0; ++read_count) {
     if (ReadRequest(buffer, /*is_event_loop=*/false) != ReadResult::kNoRequest) {
-      if (read_count % kBacklogReadCount == 0 && Clock::now() < busy_end_time_.load())
-        ActivateThread();
+      if (read_count % kBacklogReadCount == 0 && IsBusy()) ActivateThread();
       continue;
     }
     read_count = 0;
-    if (HasLargeReads() && busy_waiter.WaitUntil(has_request, kLargeReadSpinTimeout)) continue;
+    if (busy_waiter.WaitUntil(has_request, GetSpinTimeout())) continue;
     uint32_t thread_count = active_thread_count_;
     if (thread_count > 1 + copying_thread_count_ &&
         active_thread_count_.compare_exchange_strong(thread_count, thread_count - 1))

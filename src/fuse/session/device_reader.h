@@ -64,6 +64,9 @@ class DeviceReader {
   bool HasLargeReads() const {
     return std::chrono::steady_clock::now() < large_reads_end_time_.load();
   }
+  bool IsBusy() const { return std::chrono::steady_clock::now() < busy_end_time_.load(); }
+  // How long a receiver thread polls an empty queue before it blocks or becomes inactive.
+  Duration GetSpinTimeout() const;
   bool NeedsThread() const;
   void WakeEventLoop();
   void ActivateThread();

@@ -27,6 +27,7 @@ class BusyPollPolicyTest : public testing::Test {
     return simulator_.driver().GetTime() < simulator_.driver().latency_bound_expiry();
   }
   uint64_t GetPollCount() const { return simulator_.GetTracePointCount("runtime.busy_poll"); }
+  uint64_t GetBurstPollCount() const { return simulator_.GetTracePointCount("runtime.burst_poll"); }
 
   Simulator simulator_{/*seed=*/1};
   std::optional<BusyPollPolicy> policy_{std::in_place, simulator_.driver(),
@@ -63,6 +64,24 @@ TEST_F(BusyPollPolicyTest, BlocksDuringBurstsOfAFewFiles) {
     simulator_.RunFor(50ms);
   }
   EXPECT_EQ(GetPollCount(), 0U);
+}
+
+TEST_F(BusyPollPolicyTest, PollsBrieflyFromTheSecondCallOfABurst) {
+  for (int burst_index = 0; burst_index < 100; ++burst_index) {
+    simulator_.RunFor(20ms);
+    RunOperations(20, 10us, 60us);
+    EXPECT_FALSE(MarksRequests());
+  }
+  EXPECT_EQ(GetBurstPollCount(), 100U * 19);
+  EXPECT_EQ(GetPollCount(), 0U);
+}
+
+TEST_F(BusyPollPolicyTest, SpacedOrConcurrentCallsAreNoBurst) {
+  simulator_.RunFor(20ms);
+  RunOperations(20, 10us, 1ms);
+  const auto concurrent_operations = StartOperations(1);
+  RunOperations(20, 10us, 60us);
+  EXPECT_EQ(GetBurstPollCount(), 0U);
 }
 
 TEST_F(BusyPollPolicyTest, BlocksDuringIndependentArrivals) {
