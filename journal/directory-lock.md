@@ -93,3 +93,18 @@ The commit stays under the lock, so one mount makes one change per commit latenc
 | Reply `ESTALE`, commit, and hold the restarted call in its path walk | That walk can fail or end elsewhere, after the change has taken effect |
 | The same with a durable prepare, which the restarted call commits | A listing holds the lock while it waits for a prepared name, whose commit needs the lock |
 | Answer a create's lookup with `ENOENT`, without the shard | `/proc` does not show whether a lookup is for the last component |
+
+## The remaining stall
+
+The saturated main job's longest sample stayed at 0.8 to 1.3 s. The guess was a task with a file of 16 MiB. A load generator that timed the parts of each verification showed otherwise.
+These are single runs of 6 to 12 s on disk. Their steal time of 19% about doubles every time, so only the proportions count.
+
+| Verification, ms | Median | p99 | Longest | Its listing; 80 `stat` calls; reads | Its files, KiB |
+| --- | --- | --- | --- | --- | --- |
+| 128 tasks: in a task directory | 411 | 680 | 749 | 70; 553; 125 | 76 |
+| In the shared directory | 767 | 1,741 | 1,794 | 31; 1,652; 109 | 186 |
+| 64 tasks: in a task directory | 139 | 227 | 242 | 8; 182; 51 | 333 |
+| In the shared directory | 179 | 434 | 443 | 8; 394; 40 | 644 |
+| 128 tasks, no shared directory | 271 | 459 | 514 | 36; 390; 87 | 117 |
+
+So the longest sample is no pause, but 80 queued calls, and the shared directory doubles it. A closed loop of 128 tasks at 2,250 files/s has a mean task of 455 ms, whatever the file system does.

@@ -114,3 +114,38 @@ on `7a8eb2dd` with switches, on a 32-vCPU EPYC machine with Linux 6.18. Each fig
 **Steal time makes the rates inconclusive.** The last two rules should behave alike under this load, yet differ by up to 41%. The first rule used more CPU time than the
 new one in all six samples, by 4 to 35%. It had the highest rate in the two samples at the end, once by 35%, so a gain on a host without steal time remains possible.
 No rule was clearly better, so the new one stays. Minutes later, without steal time, it gave 2,360 files/s on tmpfs and 2,150 on disk, at 7.2 to 7.4 ms per file.
+
+## Bursts, and a busy mount's receiver threads
+
+A warm import of pandas and SciPy sends 73,000 requests, and took 5.5 s longer than on the local disk. On the same machine a file system with no back end answered a request
+in 53 to 60 us if its thread blocked, and in 21 us if it polled. So the mount was not polling. Python computes between its bursts of calls, and each such interval costs four times its length in credit.
+
+The variants alternated in random order on one cluster on tmpfs, switched through shared memory, on an otherwise idle 32-vCPU EPYC machine with Linux 6.18.
+
+| The event loop polls after a call of a burst | Import, s | Its mount's CPU time, s | 32 MiB read in calls of 4 KiB, s | `ls -lR`, s |
+| --- | --- | --- | --- | --- |
+| Never | 7.85; 6.29; 7.60 | 3.4; 2.8; 3.6 | 0.38; 0.30; 0.37 | 1.07; 0.93; 1.09 |
+| **For 100 us** | 5.97; 5.76; 6.34 | 3.5; 3.3; 3.5 | 0.36; 0.27; 0.32 | 0.94; 0.95; 1.02 |
+| For 200 us | 6.56; 4.76; 6.83 | 3.9; 2.8; 4.1 | 0.32; 0.24; 0.31 | 1.01; 0.94; 1.07 |
+| That, and a receiver thread for 100 us | 5.82; 5.86; 6.65 | 3.2; 3.7; 3.9 | 0.35; 0.29; 0.34 | 1.13; 0.96; 1.16 |
+| For 500 us, and a receiver thread for 200 | 6.08; 5.19; 6.70 | 3.8; 3.3; 4.2 | 0.30; 0.32; 0.38 | 1.00; 1.00; 1.30 |
+
+The import gains a fifth, and the read a tenth. The listing had credit already. The first guess, that a receiver thread served the import and slept, was wrong: the last two rows gain nothing more.
+With 8 mounts at 200 files/s, a file cost 9.9; 10.0; 8.6 ms of CPU time without the rule, and 8.8; 13.3; 9.3 with it and a polling receiver thread. Those runs of 4 s cannot exclude a cost of a tenth.
+
+Under the saturated main job, a receiver thread slept whenever the kernel's queue was empty, although the caller that it had just answered was about to send again.
+Each row but the first includes the fourth row above. The runs lasted 4 s, at a steal time of 0.1, 7.8 and 2.5%.
+
+| A busy mount's receiver thread polls | Files/s | CPU per file, ms | 16 imports at once, s |
+| --- | --- | --- | --- |
+| Never, and no rule for bursts | 2,280; 1,444; 2,130 | 8.1; 8.7; 7.2 | 15.3; 15.2; 16.3 |
+| Never | 2,354; 1,420; 1,990 | 7.9; 8.8; 7.6 | |
+| **For 30 us** | 2,550; 1,766; 2,348 | 7.4; 8.1; 7.3 | 14.0; 14.9; 14.3 |
+| For 100 us | 2,600; 1,496; 2,316 | 7.8; 9.0; 7.3 | |
+| For 30 us, and the event loop despite overlapping calls | 2,534; 1,632; 2,292 | 7.4; 8.3; 7.4 | |
+
+That is 8 to 24% more files/s at no more CPU time. A second series, on another machine, did not confirm it. Its steal time of 9 to 23% moved the rate by a factor of four:
+548; 2,062; 1,262 files/s without polling and 542; 1,046; 706 with it. So a loss on a host that withholds that much CPU time is not excluded.
+
+Waking the caller is 58% of a receiver thread's samples, so that series also added a thread after 8 or 3 consecutive requests instead of 32. The main job gave 1,374; 2,334; 788 and 684; 1,352; 1,196 files/s.
+Sixteen listings at once took 5.6 to 6.5 s with every variant in the two runs without steal time. The threshold stays.
