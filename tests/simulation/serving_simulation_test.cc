@@ -1,6 +1,8 @@
 // Metadata servers that send heartbeats but do not serve, under a load on every shard.
 #include <gmock/gmock.h>
 
+#include <set>
+
 #include "map/health_problem.h"
 #include "map/reachability/complaint_collector.h"
 #include "map/reachability/loss_reporter.h"
@@ -326,6 +328,25 @@ TEST_P(ServingTest, ClientReplacesARelayThatFails) {
     cluster.simulator().RunFor(10s);
   }
   EXPECT_GE(cluster.simulator().GetTracePointCount("client.calls_relayed"), 2);
+  cluster.ExpectBoundedStalls();
+}
+
+// The client has no call to a server without a shard, so it does not know that one is silent.
+TEST_P(ServingTest, SilentServersDoNotDelayTheChoiceOfARelay) {
+  LoadedCluster cluster(GetParam(), /*server_count=*/12, /*client_count=*/1);
+  for (int count = 1; count <= 3; ++count) {
+    std::set<const SimulatedProcess*> reachable_servers;
+    for (uint32_t index = 1; index < kDirectories.size(); ++index)
+      reachable_servers.insert(&cluster.GetActiveServer(index));
+    for (const SimulatedProcess* server : cluster.cluster().metadata_servers()) {
+      if (!reachable_servers.contains(server))
+        cluster.network().Partition(cluster.GetClientProcess(0), *server);
+    }
+    cluster.simulator().RunFor(7s);
+    EXPECT_EQ(cluster.simulator().GetTracePointCount("client.calls_relayed"), count);
+    cluster.network().Heal();
+    cluster.simulator().RunFor(10s);
+  }
   cluster.ExpectBoundedStalls();
 }
 

@@ -17,6 +17,8 @@ constexpr Duration kMaxRetryDelay = 3s;
 // Longer than the detection of a server that has failed for everyone.
 constexpr Duration kRelayDelay = 3s;
 constexpr Duration kRelayProbeTimeout = 2s;
+// What each silent candidate adds to the search for a relay, which must end within the lease.
+constexpr Duration kRelayCandidateInterval = 200ms;
 // Bounds the probes and reports of a client that has lost a whole failure domain.
 constexpr int kMaxNodeCheckCount = 4;
 
@@ -142,8 +144,9 @@ Task<> SilenceReporter::RelayCalls(std::string server_name, Address address) {
   ConnectionPool& pool = rpc_.pool();
   co_await runtime.Sleep(kRelayDelay);
   const absl::Cleanup end_relaying = [&] { pool.SetRelay(address, ""); };
-  for (;; co_await runtime.Sleep(kProbeRetryInterval)) {
-    const Address relay_address = ChooseOtherServer(server_name);
+  for (std::vector<Address> candidates;; co_await runtime.Sleep(kProbeRetryInterval)) {
+    if (candidates.empty()) candidates = ListOtherServers(server_name);
+    const Address relay_address = co_await TakeAnsweringServer(candidates);
     if (relay_address.empty()) continue;
     {
       ConnectionPool trial_pool(runtime, pool.keyring());
@@ -157,16 +160,44 @@ Task<> SilenceReporter::RelayCalls(std::string server_name, Address address) {
     runtime.ReachTracePoint("client.calls_relayed");
     pool.SetRelay(address, relay_address);
     while (co_await SendLinkProbe(pool, address)) co_await runtime.Sleep(kRelayProbeTimeout);
+    candidates.clear();
   }
 }
 
+Task<Address> SilenceReporter::TakeAnsweringServer(std::vector<Address>& candidates) {
+  Runtime& runtime = rpc_.runtime();
+  Address answering_address;
+  Event answered;
+  const auto probe_server = [&](Address address) -> Task<> {
+    const std::optional<ProbeAnswer> answer =
+        co_await SendLinkProbe(rpc_.pool(), address, {.timeout = kRelayProbeTimeout});
+    if (!answer || answered.is_set()) co_return;
+    answering_address = std::move(address);
+    answered.Set();
+  };
+  TaskScope probes;
+  while (!candidates.empty() && !answered.is_set()) {
+    std::swap(candidates[runtime.GetRandom(candidates.size())], candidates.back());
+    probes.Spawn(probe_server(std::move(candidates.back())));
+    candidates.pop_back();
+    co_await RunUntil(answered.Wait(), runtime.Sleep(kRelayCandidateInterval));
+  }
+  co_await RunUntil(answered.Wait(), probes.Join());
+  co_return answering_address;
+}
+
 Address SilenceReporter::ChooseOtherServer(const std::string& excluded_name) const {
+  const std::vector<Address> addresses = ListOtherServers(excluded_name);
+  return addresses.empty() ? Address() : addresses[rpc_.runtime().GetRandom(addresses.size())];
+}
+
+std::vector<Address> SilenceReporter::ListOtherServers(const std::string& excluded_name) const {
   std::vector<Address> addresses;
   for (const auto& [name, server] : map_.metadata_servers()) {
     if (server.is_up() && name != excluded_name && !IsSilent(name))
       addresses.push_back(server.address());
   }
-  return addresses.empty() ? Address() : addresses[rpc_.runtime().GetRandom(addresses.size())];
+  return addresses;
 }
 
 Task<bool> SilenceReporter::SendReport(Address collector_address,

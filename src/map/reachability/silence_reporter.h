@@ -45,6 +45,10 @@ class SilenceReporter {
   Task<> SendReports(std::string server_name, Check& check);
   // Keeps a tunnel to `address` in use until it is cancelled.
   Task<> RelayCalls(std::string server_name, Address address);
+  // Probes `candidates` in a random order, without waiting for the silent ones, and removes those
+  // that it has probed. Returns the first that answers, or an empty address.
+  Task<Address> TakeAnsweringServer(std::vector<Address>& candidates);
+  std::vector<Address> ListOtherServers(const std::string& excluded_name) const;
 
   RpcClient rpc_;
   MapFollower& map_follower_;
