@@ -17,3 +17,6 @@ reached. The test requires that of each scenario. With 15 seeds in place of the 
 The random seeds are unchanged. The next rarest point, `compaction.file_completed`, occurred in 4 of 39 seeds.
 
 **Cost.** About 1 s of test time.
+
+**Snapshots.** `SnapshotSimulationTest` requires four expired rounds. Its 30 seeds had five, and three after a change of the client's relays. Four directed scenarios now pause the authority during a freeze, and each
+must reach `snapshot.round_expired`. A crash after the freeze reached it in none of them.

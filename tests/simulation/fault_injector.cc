@@ -163,6 +163,12 @@ Task<> FaultInjector::CrashShardsAfterDecision() {
   co_await crashes.Join();
 }
 
+Task<> FaultInjector::PauseAuthorityDuringFreeze() {
+  return StopServerOnTrigger({.trace_point = "snapshot.freezing",
+                              .action = &SimulatedProcess::Pause,
+                              .target = &cluster_.GetActiveServer(ShardId{0})});
+}
+
 Task<> FaultInjector::CorruptDatabaseManifest() {
   SimulatedProcess& server = cluster_.GetActiveServer(ShardId{0});
   server.Crash();

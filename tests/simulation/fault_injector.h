@@ -38,6 +38,8 @@ class FaultInjector {
   Task<> ResetClientConnectionsDuringCommit();
   // Crashes every metadata server between a transaction's decision and its delivery.
   Task<> CrashShardsAfterDecision();
+  // Pauses the snapshot authority while the other shards freeze, so that their round expires.
+  Task<> PauseAuthorityDuringFreeze();
   // Restarts the server of shard 0 with a database that cannot be opened.
   Task<> CorruptDatabaseManifest();
   // Commits map epochs while etcd loses replies.
