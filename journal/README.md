@@ -207,6 +207,7 @@ An entry describes its own time, and the [manual](../README.md#documentation) th
 - [Races that the cluster simulation reached by chance](directed-simulation-scenarios.md)
 - [The black-box promise checker](promise-checker.md)
 - [The independent audit](audit.md)
+- [The audit of 0.3.0](audit-of-0.3.0.md)
 - [Design review](design-review.md)
 - [Review of the server protocols](protocol-review.md)
 - [Review of the mount's protocols](mount-review.md)

@@ -1,0 +1,93 @@
+# The audit of 0.3.0
+
+## Problem
+
+Each feature of 0.3.0 had its own fault tests, but no recorded history had them all at once, or across an upgrade under faults. The independent tests of snapshots
+used temporary scripts, so nobody could repeat them after a fix. A model that had written none of the code listed the promises, and wrote a workload and a checker for them.
+[The earlier audits](audit.md) cover 0.1.0 and 0.2.0. [Fault tests](../docs/fault-tests.md#the-release-audit) has the command.
+
+## Design
+
+| Option | Verdict |
+| --- | --- |
+| Add snapshots to the search for a linearization | That search takes one object at a time, but a snapshot is one instant of all objects |
+| One sequence of calls, as in `test_snapshot_faults.py` | Exact, but nothing is concurrent |
+| **Several trees, each changed by one process through random mounts** | Chosen. Each state of a tree has a known interval, and the intervals of a snapshot's states must intersect |
+
+The history checker and the main job run beside that workload in four of the six scenarios, and supply the contention on single objects. Each client is a process: a child of a process with open files
+blocks in closing them during an outage, so the injector could not heal its fault.
+
+## The promises
+
+"History" is the [history checker](promise-checker.md). The other names are functions in `tests/checker/audit/checks.py`, or steps of `test_release_audit.py`.
+
+| Promise | Check |
+| --- | --- |
+| A successful write or change survives any two nodes and their disks, and a crash of all | `replay_tree`; history. Each scenario ends with two storage disks and all metadata disks erased, and reads everything again |
+| A node with an old, empty, corrupt, foreign or cloned disk gives no wrong answer | The same, with such disks on two nodes at once. The foreign and cloned ones have later epochs and other data |
+| Calls are linearizable and apply once; a failed one applies as a whole or not at all | `replay_tree`; history |
+| A fault of a server changes no result, and evicts no client | `check_errors`; history. No node may exit by itself |
+| A blocklisted client cannot write; no grant is used before its barrier; each release has an epoch | History, from the audit trace |
+| The feed has each change once, in order and without gaps, also across the upgrade and an added shard | History. It ignores the trees' records and the `snapshot` records, except for their numbers |
+| A write to a full pool applies completely or gives `ENOSPC`; reads, truncations, removals and snapshots work | `replay_tree` and `check_errors` in `test_full_pool` |
+| A snapshot is one instant of its creation, and has each call that returned before one that it has | `check_snapshot_instant` |
+| It never changes, also while others are deleted and its data is coded | `check_snapshots`: content, attributes and times |
+| It is listed and readable from the end of `create`, and neither after `delete` | `check_snapshot_listings`, `check_snapshots`, `check_errors` |
+| An excluded directory is empty, but a file that is linked or moved out of it is kept | Each tree has one, which all its calls use |
+| Renames and exchanges between shards are atomic, also in snapshots | `check_shared_tree`: three mounts move the same 40 inodes |
+| A clone equals its source, and the two are independent | `replay_tree`, with `copy_file_range` at unaligned offsets |
+| `O_TMPFILE`, `RENAME_EXCHANGE`, `fallocate`, holes, and stores after `msync` | `replay_tree`; history for the first two |
+| A cached directory entry is never stale | `replay_tree`: 14 names are reused, and each call takes a random mount |
+| Coding and its repair lose nothing | All of the above with 4+2, no delay and a minimum of 64 KiB; lost and drained nodes; `fsck` |
+| Deletions return all space, also that of snapshots, clones and stripes | The pool's raw bytes must reach 0 |
+| Servers are replaced one by one beside old mounts; `cluster upgrade` survives faults; the new features then work on old data | `test_upgrade_under_faults` |
+| Encryption can be turned on while clients run | The same scenario: each later restart applies it. The other five are encrypted throughout |
+| A user's quota is not exceeded, and refuses at most 4% early; `usage` is exact | `check_user_quota`; a comparison with a walk |
+| An evicted or killed lock holder overwrites no later holder's update | `check_lock_fencing`; history for exclusion |
+| `copy-tree` restores a snapshot, and `remove-tree` removes a tree | `check_snapshots` on the copy, without link counts |
+| A relay returns the right bytes | `replay_tree` on 24 library clients; a node must have relayed |
+| A client that alone cannot reach a metadata server is not evicted | `check_errors` in `test_partitions` |
+
+These have only their own tests: schedules, permissions in snapshots, poisoned files, whether a lock is reclaimed rather than lost, directory quotas, full nodes, a full feed pool,
+the secrecy of the traffic, codes other than 4+2, a downgrade, a restore of etcd, and power loss.
+
+## Do the checks detect defects?
+
+`test_release_audit_checks.py` changes one event of a valid record for each kind of violation. These defects were also built into the program, one at a time.
+The first eight ran the workload for about 35 s. The same run without a defect had no violation.
+
+| Defect | Result |
+| --- | --- |
+| A cut without synchronous commits | 22 snapshots with a wrong state, and 2 that were no instant |
+| No freeze, and the shards cut 150 ms apart | 11 snapshots with a wrong state, and `EIO` |
+| A deletion passes no undo row to the previous snapshot | 10 scans or copies of a changed snapshot, and `EIO` |
+| No segment is retained | `EIO` in snapshots |
+| A file with a second link counts as excluded | `EIO` in snapshots |
+| A client with a lost lock is not fenced | 4 overwritten updates in 4 evictions |
+| No user quota applies | 341 writes above the limit |
+| A relay ignores the offset | 182 wrong reads |
+| The disk check accepts every disk with records | A foreign disk halted the map service, so the cluster did not recover. A cloned and two old disks had passed before that; their record was not checked |
+
+## Findings
+
+No run of the unchanged programs lost data or gave a wrong answer through a client of 0.3.0.
+
+| Finding | Outcome |
+| --- | --- |
+| A mount that was cut off from one metadata server was evicted while a second one was isolated | [Fixed](bugs/eviction-during-the-choice-of-a-relay.md) |
+| An AIO append on a mount of 0.2.0 was not linearizable, in one of three runs | The history matches [a known bug of that release](posix-exceptions.md#the-end-of-an-overwrite). The phase with old mounts now has no AIO appends |
+| A storage node of 0.3.0 that was paused during `cluster upgrade` exited afterwards | The manual requires that restart. The scenario was wrong |
+| A copy of a snapshot had lower link counts | The checker was wrong: the other links were in excluded directories |
+
+A temporary script tested the limit on probes with 128 library clients of one shard, once for each fault. At 20% packet loss, the shard moved after 7.7 s. After 15 s in which its server ran for 50 ms
+of every 750, the shard had not moved, and a cut then moved it after 6.2 s. No call failed or took over 6.2 s.
+
+## Runs
+
+All ran on Linux 7.3, on 32 cores that other jobs kept at a load average of 80 to 330.
+
+| Program | Result |
+| --- | --- |
+| 4abff1aa, on tmpfs, while the scenarios were written | 14 runs: 11 passed, and 3 had the last three findings |
+| With the first changes of this release's mount, on ext4, seed 0 | 5 of 6 passed; the other had the eviction |
+| With its fix, on ext4, seed 1 | 6 of 6 passed in 471 s, three at a time: 136 faults, 349 snapshots, 20,885 changes of trees, and five histories with 124,822 calls and 305,316 feed records |
