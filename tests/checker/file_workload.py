@@ -3,7 +3,9 @@
 import itertools
 import random
 from collections.abc import Iterator, Sequence
+from contextlib import contextmanager
 from dataclasses import dataclass, replace
+from unittest.mock import patch
 
 from checker.history import Operation
 from checker.linearizability import INITIAL_MODE, NAME_COUNT, QUERY_KINDS, is_indeterminate
@@ -22,6 +24,17 @@ VARIANTS_BY_KIND = {
     "stat": ["", "", "seek"],
     "truncate": ["", "", "open"],
 }
+
+
+@contextmanager
+def exclude_aio_appends() -> Iterator[None]:
+    """For mounts of 0.2.0; see "The end of an overwrite" in journal/posix-exceptions.md.
+
+    Servers get the same requests from the other variants.
+    """
+    variants = [variant for variant in VARIANTS_BY_KIND["append"] if variant != "aio"]
+    with patch.dict(VARIANTS_BY_KIND, append=variants):
+        yield
 
 
 @dataclass(frozen=True)

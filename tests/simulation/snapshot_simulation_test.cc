@@ -23,6 +23,7 @@ TEST(SnapshotSimulationTest, InvariantsHoldUnderRandomFaults) {
     if (name.contains("snapshot")) fmt::print("trace_point {} {}\n", name, count);
   }
   if (seeds.size() < kDefaultSeedCount) return;
+  EXPECT_GT(totals["snapshot.round_expired"], 0);
   // Random faults let a round expire so rarely that any change of timing can miss the minimum.
   for (const uint64_t seed : kDirectedSeeds) {
     constexpr const char* kTracePoint = "snapshot.round_expired";

@@ -15,7 +15,6 @@ from collections.abc import Callable, Iterator, Sequence
 from contextlib import closing, contextmanager
 from functools import partial
 from pathlib import Path
-from unittest.mock import patch
 
 import pytest
 
@@ -24,7 +23,7 @@ from checker.audit.events import read_events
 from checker.audit.faults import FaultInjector, FaultType
 from checker.audit.tree_model import SCRATCH_DIRECTORY
 from checker.audit.workers import KEPT_SNAPSHOT_COUNT, TREES_DIRECTORY, Workload, run_processes
-from checker.file_workload import VARIANTS_BY_KIND
+from checker.file_workload import exclude_aio_appends
 from checker.scenario import check_promises, enable_audit_trace
 from harness import EPOCHFS, Cluster, Mount, fetch_url, wait_until
 from harness.program import PREVIOUS_EPOCHFS
@@ -253,12 +252,7 @@ def test_upgrade_under_faults(cluster: Cluster) -> None:
     )
     names = generator.sample(list(injector.nodes), len(injector.nodes))
     workers = list_tree_workers(workload, ACTIVE_TREE_COUNT)
-    # A mount of 0.2.0 can misplace an AIO append; see "The end of an overwrite" in the journal's
-    # posix-exceptions.md. The next phase has those appends.
-    append_variants = [variant for variant in VARIANTS_BY_KIND["append"] if variant != "aio"]
-    with patch.dict(VARIANTS_BY_KIND, append=append_variants), run_workers(
-        workload, mounts, workers
-    ):
+    with exclude_aio_appends(), run_workers(workload, mounts, workers):
         for index, mount_fault in enumerate([None, *MOUNT_FAULTS]):
             batch = names[index::5]
             injector.run_round(
