@@ -1,11 +1,16 @@
 // Scripted calling threads, for deterministic tests of the races between a mount and its callers.
 #pragma once
 
+#include <sys/uio.h>
+#include <unistd.h>
+
 #include <climits>
 #include <cstring>
 #include <list>
 #include <map>
+#include <utility>
 
+#include "base/log.h"
 #include "fuse/caller/calling_thread.h"
 #include "support/simulation/simulator.h"
 
@@ -63,7 +68,10 @@ class FakeCallerInspector final : public CallerInspector {
       const size_t readable_size = unreadable - std::bit_cast<uintptr_t>(buffer.iov_base);
       const size_t length = std::min({buffer.iov_len, target.iov_len - size, readable_size});
       if (buffer.iov_base == nullptr) break;
-      std::memcpy(static_cast<char*>(target.iov_base) + size, buffer.iov_base, length);
+      // A read may span several allocations, for which AddressSanitizer would reject memcpy.
+      const iovec source{buffer.iov_base, length};
+      const iovec destination{static_cast<char*>(target.iov_base) + size, length};
+      CHECK(std::cmp_equal(process_vm_readv(getpid(), &destination, 1, &source, 1, 0), length));
       size += length;
       if (length < buffer.iov_len) break;
     }
