@@ -208,6 +208,7 @@ An entry describes its own time, and the [manual](../README.md#documentation) th
 - [The black-box promise checker](promise-checker.md)
 - [The independent audit](audit.md)
 - [The audit of 0.3.0](audit-of-0.3.0.md)
+- [Sanitizers and suites of 0.3.0](sanitizers-and-suites-of-0.3.0.md)
 - [Design review](design-review.md)
 - [Review of the server protocols](protocol-review.md)
 - [Review of the mount's protocols](mount-review.md)
