@@ -60,3 +60,17 @@ An experiment that was meant to separate the costs gave no answer. It switched e
 a slower pace, and writes of 64 KiB, 248 KiB or 1 MiB. The variant without writes left short files, which probably started a scrub on every node: the disk read 220 to 580 MiB/s in all periods, and
 no variant differed by more than the noise. The unchanged programs make no such reads. Its last 76 s, after the release of all replicas at once, did show two costs. Against 12 to 16 ms in quiet periods,
 the p99 of the run with the least steal time was 48 ms while the nodes compacted 178 MiB/s, and 58 ms while the file system discarded 1.1 GiB/s of removed containers. Removals were not paced, because replicas are normally released every 10 s.
+
+With both changes (`99935ff2`), on three clusters of a 32-vCPU EPYC machine, the median p99 in ms and its range were:
+
+| Cluster | Neither coding nor compaction | Compaction only, at 4 to 6 MiB/s | Coding | Encoded; read, in MiB/s |
+| --- | --- | --- | --- | --- |
+| 1 | 16.6 (13.0 to 23.5) | 13.4 (12.2 to 17.2) | 13.4 (11.8 to 24.5) | 18.1; 23.5 |
+| 2 | 17.3 (14.2 to 18.9) | 15.7 (13.1 to 22.3) | 15.8 (13.1 to 17.4) | 15.7; 23.3 |
+| 3 | 60.9, all with steal time | 20.3 (19.1 to 25.7) | 21.8 (19.7 to 25.6) in the six periods without steal time; 32.3 in all twelve | 18.7; 26.2 |
+
+The encoded bytes count only whole segments, which take 13 s of a phase of 24 s. Three limits of this result:
+
+- Paced compaction lasts into the later periods without coding. So no late period is free of both, and the early ones are slower than either other column.
+- The 47% were measured on a Xeon machine, and the old code was not run on this one. An earlier EPYC machine had shown little cost, so the gain of each change is not established.
+- The ranges are wider than the 10% in question.

@@ -63,6 +63,9 @@ More threads gain nothing now. After the first two changes, on an otherwise idle
 | 128 | 9.8; 8.9; 7.4 | 3.1; 2.7; 2.4 |
 | 256 | 9.3; 6.9; 6.8 | 3.2; 2.4; 2.5 |
 
+In those runs, `cp -a` took 7.7, 10.0 and 6.9 s for a tenth of the tree, and `rm -r` 2.1, 4.1 and 1.7 s. Extrapolated, that is 8.9, 10.2 and 10.1 times for the copy, and 6.8, 13.1 and 7.9 for the removal,
+which led to the last two changes. [docs/trees.md](../docs/trees.md#speed) has three other shapes that nothing was tuned to.
+
 One flat directory stays as slow as with `rm -r`. Moving its names to other directories needs the same lock and a commit each, a second mount needs
 privileges, and the `ioctl` above is unsafe.
 
