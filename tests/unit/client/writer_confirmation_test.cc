@@ -228,10 +228,13 @@ TEST_P(WriterConfirmationTest, TwoFailoversDoNotRestartTheTimersOfADeadClient) {
         }
       });
       ASSERT_OK(simulator.Run(WriteFile(fixture.DrawClient(), "/file", "replacement")));
+      const double total_s = ToSeconds(simulator.elapsed() - start_time);
+      SCOPED_TRACE(fmt::format("is_silent={} gap_ms={}", is_silent, gap / 1ms));
+      EXPECT_GE(total_s, 12);  // No time counts twice toward the eviction timeout.
       // A silent outage does not count before the first stored silence, or after the lease.
-      const bool is_outage_uncounted = is_silent && (GetParam() == 0 || GetParam() == 5);
-      EXPECT_LT(ToSeconds(simulator.elapsed() - start_time), is_outage_uncounted ? 16.5 : 15)
-          << "is_silent=" << is_silent << " gap_ms=" << gap / 1ms;
+      const bool are_both_outages_uncounted =
+          is_silent && ((GetParam() == 0 && gap < 2s) || (GetParam() == 5 && gap < 5s));
+      EXPECT_LT(total_s, are_both_outages_uncounted ? 16.5 : 15);
     }
   }
 }

@@ -4,6 +4,7 @@
 
 #include "feed/feed_reader.h"
 #include "support/namespace_fixture.h"
+#include "support/raw_session.h"
 
 namespace epochfs {
 namespace {
@@ -77,6 +78,15 @@ TEST_F(ClockExchangeTest, DeferredRenameHasNoEffectAndSucceedsOnceEveryShardResp
   EXPECT_OK(rename());
   CreateFile();
   EXPECT_THAT(ReadCreatedPaths(), ElementsAre("/new/directory/file"));
+}
+
+// Mounts of release 0.2.0 call it instead of WaitForRename.
+TEST_F(ClockExchangeTest, WaitForShardsReturnsOnceEveryShardResponds) {
+  RawSession session(fixture.cluster());
+  SimulatedProcess& paused_server = GetServer(directory);
+  paused_server.Pause();
+  ASSERT_OK(session.Call(metadata_methods::kWaitForShards, pb::EmptyRequest()));
+  EXPECT_NE(&GetServer(directory), &paused_server);
 }
 
 TEST_F(ClockExchangeTest, SlowShardKeepsTheTimeOfARenameAcrossFailover) {
