@@ -32,8 +32,14 @@ like the rename, and then aborts. It is a method of its own, because a server of
 
 A file's rename within its directory is not deferred. It does not take that lock, and it is the main job's, whose cost in an overload would triple.
 
-**The shard's part was not enough.** The kernel looks up both names under the lock, and a lookup waits for the file's writer. So such a lookup is deferred too, once a lookup without
-attributes has shown a regular file that is not open on this mount. `ESTALE` unhashes the kernel's entry, which would show a directory or an open file as deleted.
+## Deferrals that detached entries
+
+An independent test paused a second mount for 1.2 to 2 s during a rename, and found two wrong answers. Neither occurred without the pause.
+
+| Design | Wrong answer | Now |
+| --- | --- | --- |
+| The kernel looks up both names under the lock, and a lookup waits for the file's writer. So commit e34372aa deferred that lookup too, for a regular file that is not open on this mount | `ESTALE` unhashes the entry. A bind mount on the file disappeared, and the rename succeeded instead of giving `EBUSY`. A bind mount of the file and an `O_PATH` descriptor showed as deleted, even after a failed rename | Removed. The mount cannot see those users, so no condition makes it safe |
+| A directory's second attempt got a private node for the target's name, as after a concurrent change of the target | That rule matches by name alone, so `mv a/x b/` replaced the source's entry too. It showed as deleted, and the mounts below it disappeared | A deferral gives no private node. A rename that replaces a directory may need one, so it is not deferred |
 
 ## What remains
 
@@ -42,4 +48,4 @@ attributes has shown a regular file that is not open on this mount. `ESTALE` unh
 | The failover of the source directory's shard | The rename may have committed there, so the call can neither restart nor return |
 | The failover of a shard that stops between the two clock exchanges, a few milliseconds apart | The rename has committed. A restart would give `ENOENT`, and a return would let that shard record a later change with the old path. Publishing a future time before the commit does not work: the responses carry it back, so the commit's time exceeds it |
 | A second dead client, or any wait in a thread's first rename within 10 minutes of a restarted call | The kernel restarts a call only once |
-| A dead client's page grant on a file that this mount has open | See above |
+| A dead client's stream or page grant on either file, or any wait of a rename that replaces a directory | See above |

@@ -95,10 +95,7 @@ Task<Status> LookUpName(Request& request, KernelNode parent, std::string name) {
   RecordLookupDuringListing(request, parent.inode());
   request.lookup_history().BeginLookup(parent, name, mount.reported_attributes.sequence(),
                                        request.IsRestarted());
-  auto result = co_await LookUpOrDefer(request, mount.client, mount.file_nodes, parent.inode(),
-                                       name, FindUsableEntry(request, parent, name));
-  if (!result) co_return MakeError(ErrorCode::kStale, "the rename of name={:?} is deferred", name);
-  Result<pb::Attributes>& attributes = *result;
+  auto attributes = co_await FindUsableEntry(request, parent, name);
   const std::vector<LookupHistory::Lookup> cached_sources =
       co_await mount.directory_timeouts.FindRenameSources(
           request, /*has_found_file=*/attributes && !S_ISDIR(attributes->mode()));
@@ -255,9 +252,8 @@ Task<Status> RunRemoval(Request& request, std::optional<DirectoryNodes::Location
     if (!is_same_name) nodes.RemoveLocation(target);
     if (source_node) nodes.MoveNode(*source_node, target);
   }
-  // A file replaces no directory, so its deferred rename needs no private node.
-  const bool is_deferred_file = thread.deferred_rename && !source_node;
-  if (HasErrorCode(status, ErrorCode::kStale) && !is_restarted && !is_deferred_file)
+  // A deferred rename replaces no directory. A private node would detach a source of the same name.
+  if (HasErrorCode(status, ErrorCode::kStale) && !is_restarted && !thread.deferred_rename)
     thread.RecordRemoval(target.second);
   co_return status;
 }
@@ -318,9 +314,11 @@ Task<Status> RenameEntry(Request& request, KernelNode parent, std::string name,
     co_return MakeError(ErrorCode::kInvalidArgument, "unsupported rename flags={:#x}", flags);
   }
   // The rename of a file within its directory locks only that directory, like any other change.
-  const bool may_defer =
-      !request.thread().MayBeRestarted() &&
-      (parent.id != new_parent.id || request.mount().directory_nodes.FindNode({parent.id, name}));
+  // One that replaces a directory may need its only restart for RunRemoval.
+  const DirectoryNodes& nodes = request.mount().directory_nodes;
+  const bool may_defer = !request.thread().MayBeRestarted() &&
+                         (parent.id != new_parent.id || nodes.FindNode({parent.id, name})) &&
+                         !nodes.FindNode({new_parent.id, new_name});
   const auto rename = [&](InodeId expected_inode) -> Task<Status> {
     ThreadRecord::DeferredRename names{parent.inode(), name, new_parent.inode(), new_name};
     co_return co_await RenameOrDefer(request, std::move(names), may_defer, [&](bool is_deferrable) {
