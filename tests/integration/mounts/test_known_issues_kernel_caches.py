@@ -18,7 +18,7 @@ RACE_DURATION_S = 3
 def run_race(
     check: Callable[[], None],
     *background_calls: Callable[[], object],
-    duration_s: float = DEFAULT_TIMEOUT_S,
+    duration_s: float = RACE_DURATION_S,
 ) -> None:
     """Repeat `check` until it fails, or for `duration_s`."""
     deadline = time.monotonic() + duration_s
@@ -35,7 +35,7 @@ def test_position_follows_an_append_beside_remote_appends(mounted_directories: D
 
     first, second = mounted_directories
     with open(first / "file", "ab", 0) as other, open(second / "file", "a+b", 0) as file:
-        run_race(check_position, lambda: other.write(b"remote"))
+        run_race(check_position, lambda: other.write(b"remote"), duration_s=DEFAULT_TIMEOUT_S)
 
 
 # Not strict: the race is rare.
@@ -54,7 +54,7 @@ def test_stat_beside_an_own_truncation_includes_a_visible_append(
     first, second = mounted_directories
     with open(first / "file", "ab", 0) as other, open(second / "file", "wb", 0) as file:
         changes = (lambda: other.write(b"x"), lambda: file.truncate(0))
-        run_race(check_size, *changes, duration_s=RACE_DURATION_S)
+        run_race(check_size, *changes)
 
 
 @pytest.mark.xfail(reason="a commit precedes the kernels' update", raises=AssertionError)
@@ -65,4 +65,4 @@ def test_copy_is_not_older_than_another_clients_read(cluster: Cluster) -> None:
 
     first, second, third = (cluster.mount() / "file" for _ in range(3))
     with open(first, "ab", 0) as writer, open(second, "rb", 0) as reader:
-        run_race(check_copy, lambda: writer.write(b"x"))
+        run_race(check_copy, lambda: writer.write(b"x"), duration_s=DEFAULT_TIMEOUT_S)
