@@ -65,6 +65,25 @@ exits before it. The child now also reads `CoreDumping` in the mount's status on
 The test of this case timed out on Linux 6.12, but the mount was not at fault. The other client's lookup
 waited for the paused storage nodes, so no invalidation started. The test now starts one with `SIGTERM`.
 
+## An independent test before 0.3.0
+
+Another model that wrote none of the code read the mount's last changes, and tested a build from before ad11da06 on Linux 7.3, at a load average of 60 to 130.
+Each row is one run. The two wrong answers did not occur without the pause, nor before commit e34372aa.
+
+| Test | Result |
+| --- | --- |
+| A rename of a file with a bind mount or an `O_PATH` descriptor, while its writer's mount is paused | **Detached** in 5 of 5 cases; [fixed](bugs/deferred-renames.md#deferrals-that-detached-entries) |
+| A rename of an open directory with a submount, while a mount that has cached its name is paused | **Detached** in both cases that keep the name; fixed likewise |
+| Three mounts change modes, owners, sizes and names, and check each change on a random mount, beside starved threads. 25 s each without faults, with paused mounts, and with paused or killed metadata servers | No wrong answer in 3,140 checks of permissions, 2,028 of appends through `stat`, `lseek` and mappings, 2,865 of names, and 31 listings of up to 3,600 entries |
+| Modes, owners and a directory's name change while a mount is evicted | It uses the new ones |
+| A write of 260 MiB from a mapping of the same file, shared or private, beside another client's reads | Exact, and no partial size, in 4 cases |
+| `copy-tree` of 4,000 entries below a default ACL, killed and repeated, then within a mount and back; two `remove-tree` at once | The archives of the copies equal the source's; nothing remains |
+
+Not tested: callers outside the PID namespace, mounts without root, and whether the starved threads reached the longer entry timeouts.
+
+`Mount.pause` hung once in this test: it waits until all threads have stopped, and a thread that is refreshing an inode waits for its own mount.
+So a test that pauses a mount during changes of permissions or sizes must send `SIGSTOP` without that wait.
+
 ## Not changed
 
 400 threads that each take one exclusive `flock` needed 34 and 37 s, and 28 s on 0.1.0, on a loaded machine.
