@@ -27,7 +27,7 @@ blocks in closing them during an outage, so the injector could not heal its faul
 | A node with an old, empty, corrupt, foreign or cloned disk gives no wrong answer | The same, with such disks on two nodes at once. The foreign and cloned ones have later epochs and other data |
 | Calls are linearizable and apply once; a failed one applies as a whole or not at all | `replay_tree`; history |
 | A fault of a server changes no result, and evicts no client | `check_errors`; history. No node may exit by itself |
-| A blocklisted client cannot write; no grant is used before its barrier; each release has an epoch | History, from the audit trace |
+| A blocklisted client cannot write; no grant is used before its barrier; each release has an epoch | The audit trace, in all six scenarios |
 | The feed has each change once, in order and without gaps, also across the upgrade and an added shard | History. It ignores the trees' records and the `snapshot` records, except for their numbers |
 | A write to a full pool applies completely or gives `ENOSPC`; reads, truncations, removals and snapshots work | `replay_tree` and `check_errors` in `test_full_pool` |
 | A snapshot is one instant of its creation, and has each call that returned before one that it has | `check_snapshot_instant` |
@@ -44,12 +44,14 @@ blocks in closing them during an outage, so the injector could not heal its faul
 | Encryption can be turned on while clients run | The same scenario: each later restart applies it. The other five are encrypted throughout |
 | A user's quota is not exceeded, and refuses at most 4% early; `usage` is exact | `check_user_quota`; a comparison with a walk |
 | An evicted or killed lock holder overwrites no later holder's update | `check_lock_fencing`; history for exclusion |
-| `copy-tree` restores a snapshot, and `remove-tree` removes a tree | `check_snapshots` on the copy, without link counts |
+| `copy-tree` restores a snapshot, and `remove-tree` removes a tree | `check_snapshots` on the copy, whose link counts omit excluded directories. Its times are not compared |
 | A relay returns the right bytes | `replay_tree` on 24 library clients; a node must have relayed |
 | A client that alone cannot reach a metadata server is not evicted | `check_errors` in `test_partitions` |
 
 These have only their own tests: schedules, permissions in snapshots, poisoned files, whether a lock is reclaimed rather than lost, directory quotas, full nodes, a full feed pool,
-the secrecy of the traffic, codes other than 4+2, a downgrade, a restore of etcd, and power loss.
+the secrecy of the traffic, codes other than 4+2, a downgrade, a restore of etcd, and power loss. So do a consumer that lags or resumes from an earlier record, consumer keys,
+mappings that two clients use at once, mounting on a full pool, the failure of descriptors from before an eviction, that a wait for a barrier delays no other file, and that a release's epoch is the client's last.
+No feed is checked in `test_full_pool` or with the short faults.
 
 ## Do the checks detect defects?
 
@@ -75,7 +77,7 @@ No run of the unchanged programs lost data or gave a wrong answer through a clie
 | Finding | Outcome |
 | --- | --- |
 | A mount that was cut off from one metadata server was evicted while a second one was isolated | [Fixed](bugs/eviction-during-the-choice-of-a-relay.md) |
-| An AIO append on a mount of 0.2.0 was not linearizable, in one of three runs | The history matches [a known bug of that release](posix-exceptions.md#the-end-of-an-overwrite). The phase with old mounts now has no AIO appends |
+| An AIO append on a mount of 0.2.0 was not linearizable, in one of three runs | The history matches [a known bug of that release](posix-exceptions.md#the-end-of-an-overwrite). Mounts of 0.2.0 now make no AIO appends |
 | A storage node of 0.3.0 that was paused during `cluster upgrade` exited afterwards | The manual requires that restart. The scenario was wrong |
 | A copy of a snapshot had lower link counts | The checker was wrong: the other links were in excluded directories |
 
@@ -91,3 +93,20 @@ All ran on Linux 7.3, on 32 cores that other jobs kept at a load average of 80 t
 | 4abff1aa, on tmpfs, while the scenarios were written | 14 runs: 11 passed, and 3 had the last three findings |
 | With the first changes of this release's mount, on ext4, seed 0 | 5 of 6 passed; the other had the eviction |
 | With its fix, on ext4, seed 1 | 6 of 6 passed in 471 s, three at a time: 136 faults, 349 snapshots, 20,885 changes of trees, and five histories with 124,822 calls and 305,316 feed records |
+
+## Review of the checks
+
+A second model, which had written none of the code or the checks, compared them with the guarantees. It found these gaps:
+
+| Gap | Repair |
+| --- | --- |
+| Both upgrade tests had dropped AIO appends on every client, so no mount of 0.3.0 sent one to a server of 0.2.0 | Only the mounts of 0.2.0 omit them |
+| Copies were compared without link counts, so a copy that separated hard links passed | A copy's link count must be the number of the inode's names in the snapshot |
+| The server that was paused during `cluster upgrade` was killed right after it resumed, so it answered almost nothing | It runs for 5 s beside the clients, unless it exits |
+| Two scenarios wrote audit traces that nothing checked | They check fencing, barriers and releases too |
+| The victim may give `EIO` at any time after its first fault, so a failed last listing skipped its scans of the snapshots, and it never had to write again | No call of the last scans may fail, and the victim must write afterwards |
+| The checks of copies, locks and quotas passed on a record without such events | Three scenarios require a copy, a write under the lock and an `EDQUOT` |
+| Any `snapshot create` could fail after 45 s | Only one that overlaps a fault may |
+
+Until the last scans, the victim's errors are still unbounded in time, and an eviction of it is accepted after a pause of any length.
+The four directed scenarios of `SnapshotSimulationTest` alone reach its minimum of expired rounds, so the random seeds now need one such round instead of four. That is a count of coverage, and every invariant is still checked in both.

@@ -2,10 +2,8 @@
 
 import itertools
 import random
-from collections.abc import Iterator, Sequence
-from contextlib import contextmanager
+from collections.abc import Collection, Iterator, Sequence
 from dataclasses import dataclass, replace
-from unittest.mock import patch
 
 from checker.history import Operation
 from checker.linearizability import INITIAL_MODE, NAME_COUNT, QUERY_KINDS, is_indeterminate
@@ -24,17 +22,6 @@ VARIANTS_BY_KIND = {
     "stat": ["", "", "seek"],
     "truncate": ["", "", "open"],
 }
-
-
-@contextmanager
-def exclude_aio_appends() -> Iterator[None]:
-    """For mounts of 0.2.0; see "The end of an overwrite" in journal/posix-exceptions.md.
-
-    Servers get the same requests from the other variants.
-    """
-    variants = [variant for variant in VARIANTS_BY_KIND["append"] if variant != "aio"]
-    with patch.dict(VARIANTS_BY_KIND, append=variants):
-        yield
 
 
 @dataclass(frozen=True)
@@ -101,10 +88,20 @@ class FileWorkload:
     used stays unchanged until the final reads."""
 
     def __init__(
-        self, factories: Sequence[CallerFactory], prefix: str, log: OperationLog, is_upgraded: bool
+        self,
+        factories: Sequence[CallerFactory],
+        prefix: str,
+        log: OperationLog,
+        is_upgraded: bool,
+        previous_release_clients: Collection[int] = (),
     ) -> None:
-        """O_TMPFILE and RENAME_EXCHANGE need `is_upgraded`, which means feature level 2."""
+        """O_TMPFILE and RENAME_EXCHANGE need `is_upgraded`, which means feature level 2.
+
+        `previous_release_clients` make no AIO appends, because a mount of 0.2.0 can apply one at a
+        wrong offset. See "The end of an overwrite" in journal/posix-exceptions.md.
+        """
         self._is_upgraded = is_upgraded
+        self._previous_release_clients = previous_release_clients
         # Calls on shared keys, by client. A killed mount has no entry.
         self.completed_counts = dict.fromkeys(range(len(factories)), 0)
         self._caller_factories = factories
@@ -213,6 +210,10 @@ class FileWorkload:
         operation = self._make_operation(client, key_suffix, key_type, kind)
         operation.block_index = generator.randint(0, MAX_BLOCK_INDEX)
         operation.variant = generator.choice(VARIANTS_BY_KIND.get(kind, [""]))
+        if client in self._previous_release_clients and (kind, operation.variant) == (
+            "append", "aio"
+        ):
+            operation.variant = "flag"
         if (key_type.object_type, kind) == ("file", "link") and self._is_upgraded:
             operation.variant = generator.choice(["", "unnamed"])
         if operation.variant == "open":

@@ -4,7 +4,7 @@ import json
 import os
 import secrets
 import threading
-from collections.abc import Sequence
+from collections.abc import Collection, Sequence
 from functools import partial
 from pathlib import Path
 
@@ -57,6 +57,7 @@ class Recorder:
         history_directory: Path,
         stable_entry_count: int = DEFAULT_STABLE_ENTRY_COUNT,
         library_factories: Sequence[CallerFactory] = (),
+        previous_release_clients: Collection[int] = (),
     ) -> None:
         """The clients of `library_factories` follow the mounts, and use no locks or listings."""
         factories: list[CallerFactory] = [partial(SystemCaller, path) for path in mount_paths]
@@ -67,7 +68,9 @@ class Recorder:
         start = {"prefix": self._prefix, "client_count": len(factories)}
         (history_directory / START_FILE).write_text(json.dumps(start))
         is_upgraded = all(map(supports_unnamed_files, mount_paths))
-        self._files = FileWorkload(factories, self._prefix, self._log, is_upgraded)
+        self._files = FileWorkload(
+            factories, self._prefix, self._log, is_upgraded, previous_release_clients
+        )
         completed_counts = self._files.completed_counts
         self._locks = LockWorkload(mount_paths, self._prefix, self._log, completed_counts)
         self._listings = ListingWorkload(mount_paths, self._prefix, self._log, stable_entry_count)

@@ -85,7 +85,12 @@ def check_promises(
     library_client = Client(cluster.config_path)
     library_factories = [partial(LibraryCaller, library_client)]
     recorder = Recorder(
-        cluster.config_path, mount_paths, history_directory, stable_entry_count, library_factories
+        cluster.config_path,
+        mount_paths,
+        history_directory,
+        stable_entry_count,
+        library_factories,
+        [index for index, mount in enumerate(mounts) if mount.is_previous_release()],
     )
     scenario = Scenario(recorder, mounts)
     stop_event = threading.Event()

@@ -107,7 +107,8 @@ def check_errors(events: Sequence[Event]) -> Iterator[str]:
         if event.kind == "move":
             return event.error in MOVE_RACE_ERRORS
         if event.kind == "create":
-            return event.end_ns - event.start_ns >= MIN_FAILED_CREATION_NS
+            has_fault = any(are_concurrent(fault, event) for fault in faults)
+            return has_fault and event.end_ns - event.start_ns >= MIN_FAILED_CREATION_NS
         if event.error == "ENOSPC" and event.call.startswith(SPACE_TAKING_CALLS):
             return any(are_concurrent(fault, event) for fault in list_faults(faults, "fill_pool"))
         return (event.kind, event.error) == ("quota_write", "EDQUOT")
@@ -182,8 +183,12 @@ def check_snapshot_instant(
         yield f"the snapshot has a call, but not one that had returned before it began: {scan}"
 
 
-def remove_link_counts(entries: Entries) -> Entries:
-    return {path: text and re.sub(r" links=\d+", "", text) for path, text in entries.items()}
+def describe_copy(scan: Event) -> Entries:
+    """Return the entries of a copy of `scan`, which lacks the links in excluded directories."""
+    return {
+        path: text and re.sub(r"links=\d+", f"links={scan.name_counts.get(path)}", text)
+        for path, text in scan.entries.items()
+    }
 
 
 def check_snapshots(
@@ -202,11 +207,10 @@ def check_snapshots(
                 yield f"a deleted snapshot was readable: {scan}"
             paths = scan.entries if scan.error else first_scan.entries
             expected = {path: first_scan.entries.get(path) for path in paths}
-            actual = scan.entries
-            if scan.kind == "snapshot_copy":  # It lacks the links in excluded directories.
-                actual, expected = remove_link_counts(actual), remove_link_counts(expected)
-            if actual != expected:
-                difference = format_difference(actual, expected)
+            if scan.kind == "snapshot_copy" and scan.error is None:
+                expected = describe_copy(first_scan)
+            if scan.entries != expected:
+                difference = format_difference(scan.entries, expected)
                 yield f"the snapshot has changed: {scan}: {difference}"
             elif not scan.times.items() <= first_scan.times.items():
                 yield f"the snapshot's times have changed: {scan}"

@@ -41,6 +41,8 @@ class Event:
     error: str | None = None  # An errno name, or a command's stderr.
     entries: Entries = field(default_factory=dict)
     times: dict[str, str] = field(default_factory=dict)
+    # Of a snapshot_scan, by path: the number of its inode's names that the snapshot shows.
+    name_counts: dict[str, int] = field(default_factory=dict)
     index: int = 0
     byte_count: int = 0
 

@@ -26,6 +26,7 @@ from harness.program import make_command
 
 STABLE_MOUNT_GROUP_IDS = range(MOUNT_GROUP_ID - 3, MOUNT_GROUP_ID)
 CORRUPTION_INTERVAL = 200_003
+RESTART_DELAY_S = 5  # A resumed server gets requests for that long, unless it exits.
 MAP_DELIVERY_S = 2  # A client may see a full flag for that long after it is cleared.
 
 # A kind of fault, and the role of the node that gets it.
@@ -161,6 +162,7 @@ class FaultInjector:
             run_during_faults()
             time.sleep(max(0, end_time - time.monotonic()))
         if should_restart:
+            time.sleep(RESTART_DELAY_S)
             self.stop_nodes(*names)
             self.start_nodes(*names)
         heal_time = time.monotonic()

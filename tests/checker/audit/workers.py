@@ -8,6 +8,7 @@ import random
 import signal
 import stat
 import time
+from collections import Counter
 from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import AbstractContextManager, ExitStack, contextmanager, suppress
@@ -269,9 +270,13 @@ class Workload:
 
     def scan_snapshot(self, name: str, mount: Path) -> None:
         with self._record(Event("snapshot_scan", name, mount.name)) as event:
+            inode_numbers: dict[str, int] = {}
             for path, row in scan_directory(mount / ".snapshots" / name / TREES_DIRECTORY):
+                inode_numbers[path] = row.status.st_ino
                 event.entries[path] = row.format_description()
                 event.times[path] = f"{row.status.st_mtime_ns} {row.status.st_ctime_ns}"
+            name_counts = Counter(inode_numbers.values())
+            event.name_counts = {path: name_counts[inode] for path, inode in inode_numbers.items()}
 
     def fill_user_quota(self) -> None:
         """Append to one user's files until EDQUOT, and then empty them, again and again."""

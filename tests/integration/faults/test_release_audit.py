@@ -23,8 +23,8 @@ from checker.audit.events import read_events
 from checker.audit.faults import FaultInjector, FaultType
 from checker.audit.tree_model import SCRATCH_DIRECTORY
 from checker.audit.workers import KEPT_SNAPSHOT_COUNT, TREES_DIRECTORY, Workload, run_processes
-from checker.file_workload import exclude_aio_appends
-from checker.scenario import check_promises, enable_audit_trace
+from checker.audit_checks import AuditChecker
+from checker.scenario import check_promises, enable_audit_trace, list_audit_paths
 from harness import EPOCHFS, Cluster, Mount, fetch_url, wait_until
 from harness.program import PREVIOUS_EPOCHFS
 from harness.quota import assert_user_usage_matches_walk
@@ -168,11 +168,16 @@ def run_rounds(injector: FaultInjector, fault_types: Sequence[FaultType]) -> Non
 
 
 def scan_everything(workload: Workload, mount: Path) -> None:
+    """No call may fail, although check_errors allows that on a mount that had a fault."""
+    start_ns = time.monotonic_ns()
     for index in range(TREE_COUNT):
         workload.scan_tree(str(index), mount)
     for name in workload.list_snapshots(mount):
         workload.scan_snapshot(name, mount)
     workload.scan_lock_slots(mount)
+    events = [event for event in read_events(workload.record_path) if event.start_ns > start_ns]
+    assert [str(event) for event in events if event.error] == []
+    assert any(event.kind == "snapshot_scan" for event in events)
 
 
 def assert_valid_record(cluster: Cluster) -> None:
@@ -186,10 +191,25 @@ def assert_valid_record(cluster: Cluster) -> None:
     assert not violations, "\n".join(violations[:20])
 
 
+def assert_valid_traces(cluster: Cluster) -> None:
+    """For the scenarios without the history checker, which includes this check."""
+    checker = AuditChecker.from_files(list_audit_paths(cluster))
+    assert list(itertools.islice(checker.check_traces(), 20)) == []
+    assert {"append_applied", "grant_used", "grant_released"} <= checker.event_counts.keys()
+
+
+def assert_all_workers_had_results(cluster: Cluster) -> None:
+    """Without these events, the checks of copies, locks and quotas would compare nothing."""
+    results = {(event.kind, event.error) for event in read_events(get_record_path(cluster))}
+    assert {("snapshot_copy", None), ("lock_write", None), ("quota_write", "EDQUOT")} <= results
+
+
 def finish_audit(injector: FaultInjector, workload: Workload) -> None:
     """Read everything, also from the rebuilt state alone. Then delete it, which must free all."""
     cluster = injector.cluster
     scan_everything(workload, workload.victim_mount)
+    (workload.victim_mount / "rejoined").write_text("content")
+    assert (workload.stable_mounts[0] / "rejoined").read_text() == "content"
     assert_valid_record(cluster)
     assert_user_usage_matches_walk(cluster, workload.stable_mounts[0])
     coded_bytes, used_bytes = get_bytes(cluster, "coded_bytes"), get_bytes(cluster, "used_bytes")
@@ -252,7 +272,7 @@ def test_upgrade_under_faults(cluster: Cluster) -> None:
     )
     names = generator.sample(list(injector.nodes), len(injector.nodes))
     workers = list_tree_workers(workload, ACTIVE_TREE_COUNT)
-    with exclude_aio_appends(), run_workers(workload, mounts, workers):
+    with run_workers(workload, mounts, workers):
         for index, mount_fault in enumerate([None, *MOUNT_FAULTS]):
             batch = names[index::5]
             injector.run_round(
@@ -290,6 +310,7 @@ def run_audit(injector: FaultInjector, fault_types: Sequence[FaultType]) -> None
     with run_workers(workload, mounts, list_all_workers(workload)):
         run_rounds(injector, fault_types)
     finish_audit(injector, workload)
+    assert_all_workers_had_results(injector.cluster)
 
 
 def test_short_faults_during_snapshot_creations(cluster: Cluster) -> None:
@@ -321,6 +342,7 @@ def test_short_faults_during_snapshot_creations(cluster: Cluster) -> None:
     with run_processes(readers, workload.stopped):
         pass
     finish_audit(injector, workload)
+    assert_valid_traces(cluster)
 
 
 def test_partitions(cluster: Cluster) -> None:
@@ -343,6 +365,7 @@ def test_crashes_with_a_hot_file(cluster: Cluster) -> None:
         run_rounds(injector, [*PROCESS_FAULTS, ("add_shard", "map"), ("drain", "storage")])
         injector.crash_all_nodes()
     finish_audit(injector, workload)
+    assert_all_workers_had_results(cluster)
 
 
 def test_full_pool(cluster: Cluster) -> None:
@@ -357,6 +380,7 @@ def test_full_pool(cluster: Cluster) -> None:
             injector.run_round([("fill_pool", "map"), fault_type], mount_fault)
     assert any(event.error == "ENOSPC" for event in read_events(get_record_path(cluster)))
     finish_audit(injector, workload)
+    assert_valid_traces(cluster)
 
 
 def test_old_foreign_cloned_and_empty_disks(cluster: Cluster) -> None:

@@ -54,6 +54,24 @@ def test_valid_record_has_no_violation() -> None:
     assert list_violations(VALID_EVENTS) == []
 
 
+@pytest.mark.parametrize(("link_count", "violation_count"), [(1, 1), (2, 0), (3, 1)])
+def test_copy_has_only_the_links_that_the_snapshot_shows(
+    link_count: int, violation_count: int
+) -> None:
+    paths = "0/a", "0/b"
+    events = {
+        "links": Event("change", "0", entries=dict.fromkeys(["a", "b", "scratch/c"], "links=3")),
+        "create": VALID_EVENTS["create"],
+        "snapshot": replace(
+            VALID_EVENTS["snapshot"],
+            entries=dict.fromkeys(paths, "links=3"),
+            name_counts=dict.fromkeys(paths, 2),
+        ),
+        "copy": replace(VALID_EVENTS["copy"], entries=dict.fromkeys(paths, f"links={link_count}")),
+    }
+    assert len(list_violations(events)) == violation_count
+
+
 @pytest.mark.parametrize(
     ("label", "fields", "message"),
     [
@@ -69,6 +87,7 @@ def test_valid_record_has_no_violation() -> None:
         ("failed", {"mount": "stable"}, "unexpected error"),
         ("failed", {"error": "ENOENT"}, "unexpected error"),
         ("kill", {"start_ns": 48, "end_ns": 49}, "unexpected error"),
+        ("create", {"error": "exit code 1", "start_ns": 70, "end_ns": 50e9}, "unexpected error"),
         ("again", {"error": "ESTALE"}, "unexpected error"),
         ("create", {"error": "exit code 1"}, "unexpected error"),
         ("snapshot", {"entries": {"0/a": "1", "1/b": "1"}}, "did not have the snapshot's state"),

@@ -5,7 +5,7 @@ import signal
 import subprocess
 from pathlib import Path
 
-from harness.program import DeferredCommand
+from harness.program import PREVIOUS_EPOCHFS, DeferredCommand
 from harness.waiting import DEFAULT_TIMEOUT_S, wait_until
 
 # Command prefixes, which only a read-only mount accepts.
@@ -28,6 +28,10 @@ class Mount:
     def is_mounted(self) -> bool:
         """Check the mount table. Unlike os.path.ismount, this sends the process no request."""
         return f" {self.path} " in Path("/proc/self/mounts").read_text()
+
+    def is_previous_release(self) -> bool:
+        arguments = self.process.args
+        return isinstance(arguments, list) and str(PREVIOUS_EPOCHFS) in map(str, arguments)
 
     def wait_until_mounted(self) -> None:
         wait_until(

@@ -11,7 +11,6 @@ from pathlib import Path
 import pytest
 
 from checker.faults import get_active_node
-from checker.file_workload import exclude_aio_appends
 from checker.history import read_operations
 from checker.scenario import MAIN_JOB_OPTIONS, Scenario, check_promises, enable_audit_trace
 from harness import EPOCHFS, Cluster, Mount, wait_until
@@ -133,11 +132,7 @@ def test_upgrade_downgrade_and_upgrade(cluster: Cluster, down_names: Sequence[st
         replace_servers(cluster, cluster.list_node_names("map"), PREVIOUS_EPOCHFS)
         cluster.kill_nodes(*down_names)
         wait_until_recovered(cluster, down_names)
-    with (
-        exclude_aio_appends(),
-        check_promises_and_stalls(cluster, old_mounts),
-        run_old_library_clients(cluster),
-    ):
+    with check_promises_and_stalls(cluster, old_mounts), run_old_library_clients(cluster):
         # In these orders, each role of either release meets each other role of both.
         replace_servers(cluster, list_servers(cluster), EPOCHFS, down_names)
         replace_servers(cluster, list_servers(cluster), PREVIOUS_EPOCHFS, down_names)
