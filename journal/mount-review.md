@@ -74,7 +74,7 @@ Each row is one run. The two wrong answers did not occur without the pause, nor 
 | --- | --- |
 | A rename of a file with a bind mount or an `O_PATH` descriptor, while its writer's mount is paused | **Detached** in 5 of 5 cases; [fixed](bugs/deferred-renames.md#deferrals-that-detached-entries) |
 | A rename of an open directory with a submount, while a mount that has cached its name is paused | **Detached** in both cases that keep the name; fixed likewise |
-| Three mounts change modes, owners, sizes and names, and check each change on a random mount, beside starved threads. 25 s each without faults, with paused mounts, and with paused or killed metadata servers | No wrong answer in 3,140 checks of permissions, 2,028 of appends through `stat`, `lseek` and mappings, 2,865 of names, and 31 listings of up to 3,600 entries |
+| Three mounts change modes, owners, sizes and names, and check each change on a random mount, beside starved threads. 25 s each without faults, with paused mounts, and with paused or killed metadata servers | No wrong answer in 2,840 checks of permissions, 2,028 of appends through `stat`, `lseek` and mappings, 2,865 of names, and 31 listings of up to 3,600 entries |
 | Modes, owners and a directory's name change while a mount is evicted | It uses the new ones |
 | A write of 260 MiB from a mapping of the same file, shared or private, beside another client's reads | Exact, and no partial size, in 4 cases |
 | `copy-tree` of 4,000 entries below a default ACL, killed and repeated, then within a mount and back; two `remove-tree` at once | The archives of the copies equal the source's; nothing remains |
