@@ -77,13 +77,6 @@ Task<Result<pb::Attributes>> Client::Lookup(const Credentials& caller, InodeId p
   });
 }
 
-Task<Result<InodeId>> Client::FindRegularFile(const Credentials& caller, InodeId parent,
-                                              std::string_view name) {
-  return supervisor_->RunRepeatableQuery([=, &caller](ClientInstance& instance) {
-    return instance.namespace_reader().FindRegularFile(caller, parent, name);
-  });
-}
-
 Task<Result<pb::Attributes>> Client::GetAttributes(InodeId inode, Freshness freshness,
                                                    uint32_t uid) {
   return supervisor_->RunRepeatableQuery([=](ClientInstance& instance) {

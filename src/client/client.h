@@ -61,9 +61,6 @@ class Client {
   Task<Result<pb::Attributes>> Lookup(const Credentials& caller, InodeId parent,
                                       std::string_view name,
                                       Freshness freshness = Freshness::kExact);
-  // Unlike Lookup, it waits for no writer of the file. Returns 0 unless `name` is a regular file.
-  Task<Result<InodeId>> FindRegularFile(const Credentials& caller, InodeId parent,
-                                        std::string_view name);
   // Here and below, `uid` names the user in the load report. By default it is the inode's last
   // user.
   Task<Result<pb::Attributes>> GetAttributes(InodeId inode, Freshness freshness = Freshness::kExact,

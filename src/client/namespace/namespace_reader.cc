@@ -106,21 +106,6 @@ Task<Result<pb::Attributes>> NamespaceReader::Lookup(const Credentials& caller, 
   }
 }
 
-Task<Result<InodeId>> NamespaceReader::FindRegularFile(const Credentials& caller, InodeId parent,
-                                                       std::string_view name) {
-  CO_RETURN_IF_ERROR(ValidateName(name));
-  const InodeReference directory = cache_.GetPartition(parent, name);
-  auto request = MakeEntryRequest<pb::LookupRequest>(caller, directory->id, name);
-  request.set_is_entry_only(true);
-  CO_ASSIGN_OR_RETURN(
-      const auto reply,
-      co_await sessions_.GetSession(directory->id).Query(metadata_methods::kLookup, request));
-  const pb::DirectoryEntry& entry = reply.message.entry();
-  if (entry.has_grant()) cache_.ApplyEntry(*directory, name, entry, reply.stamp);  // From 0.2.0.
-  if (entry.has_state()) cache_.ApplyState(entry.state(), reply.stamp);
-  co_return InodeId{S_ISREG(entry.file_type()) ? entry.inode() : 0};
-}
-
 Task<Result<Reply<pb::EntryResponse>>> NamespaceReader::LookupAtShard(const Credentials& caller,
                                                                       CachedInode& directory,
                                                                       std::string_view name) {

@@ -21,8 +21,6 @@ class NamespaceReader {
 
   Task<Result<pb::Attributes>> Lookup(const Credentials& caller, InodeId parent,
                                       std::string_view name, Freshness freshness);
-  Task<Result<InodeId>> FindRegularFile(const Credentials& caller, InodeId parent,
-                                        std::string_view name);
   Task<Result<pb::Attributes>> GetAttributes(InodeId inode_id, Freshness freshness, uint32_t uid);
   Task<Result<DirectoryPage>> ReadDirectory(const Credentials& caller, InodeId directory,
                                             uint64_t cookie, bool should_prefetch);

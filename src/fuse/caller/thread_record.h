@@ -50,7 +50,7 @@ class ThreadRecord {
   struct DeferredRename {
     InodeId parent{};
     std::string name;
-    InodeId new_parent{};  // 0 if the lookup of `name` was deferred.
+    InodeId new_parent{};
     std::string new_name;
     bool is_exchange = false;
   };

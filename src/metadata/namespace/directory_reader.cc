@@ -25,8 +25,7 @@ size_t GetPageSizeWithStates(const CapabilityTable& capabilities) {
 }  // namespace
 
 Status DirectoryReader::Lookup(Transaction& transaction, RequestContext& context, InodeId parent,
-                               std::string_view name, pb::EntryResponse& response,
-                               bool is_entry_only) {
+                               std::string_view name, pb::EntryResponse& response) {
   ASSIGN_OR_RETURN(const auto searchable, inodes_.PeekDirectory(transaction, parent));
   if (!searchable || !CheckAccess(context.credentials(), searchable->attributes(), X_OK)) {
     ASSIGN_OR_RETURN(const auto directory, inodes_.Find(transaction, parent, LockMode::kShared));
@@ -44,7 +43,6 @@ Status DirectoryReader::Lookup(Transaction& transaction, RequestContext& context
   pb::DirectoryEntry& entry = *response.mutable_entry();
   entry.set_inode(target.inode());
   entry.set_file_type(target.file_type());
-  if (is_entry_only) return {};
   const InodeId inode_id{target.inode()};
   if (inode_id != InodeId{} && GetShard(inode_id) == GetShard(parent)) {
     ASSIGN_OR_RETURN(const pb::StoredInode inode, inodes_.Load(transaction, inode_id));

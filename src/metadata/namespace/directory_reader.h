@@ -13,7 +13,7 @@ class DirectoryReader {
       : inodes_(inodes), capabilities_(capabilities), listings_(listings) {}
 
   Status Lookup(Transaction& transaction, RequestContext& context, InodeId parent,
-                std::string_view name, pb::EntryResponse& response, bool is_entry_only = false);
+                std::string_view name, pb::EntryResponse& response);
   Status ReadPage(Transaction& transaction, RequestContext& context,
                   const pb::ReadDirectoryRequest& request, pb::ReadDirectoryResponse& response);
 

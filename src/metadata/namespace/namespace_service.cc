@@ -138,7 +138,7 @@ Task<Result<pb::EntryResponse>> NamespaceService::Lookup(CallContext& call,
       call, request.header(),
       [this, &request](Transaction& transaction, RequestContext& context, auto& response) {
         return reader_.Lookup(transaction, context, InodeId{request.parent()}, request.name(),
-                              response, request.is_entry_only());
+                              response);
       });
 }
 

@@ -1,6 +1,4 @@
 // A deferrable rename that would wait for a client or for another shard.
-#include <fcntl.h>
-
 #include "support/client_files.h"
 #include "support/namespace_fixture.h"
 
@@ -73,18 +71,6 @@ TEST_F(RenameDeferralTest, DestinationShardStopsAfterItHasPrepared) {
   EXPECT_OK(simulator_.Run(Rename()));
   simulator_.network().Heal();
   fixture_.ExpectConsistency();
-}
-
-TEST_F(RenameDeferralTest, FindRegularFileWaitsForNoWriter) {
-  const InodeId inode_id = fixture_.GetInodeId("/a/file");
-  const auto file = simulator_.Run(OpenFileHandle(other_, "/a/file", O_WRONLY));
-  ASSERT_OK(file);
-  ASSERT_OK(simulator_.Run(other_.Write(*file, 0, Bytes::Copy("new"))));
-  cluster_.CrashClient(other_);
-  const Duration start_time = simulator_.elapsed();
-  EXPECT_EQ(simulator_.Run(renamer_.FindRegularFile(caller_, source_, "file")), inode_id);
-  EXPECT_EQ(simulator_.Run(renamer_.FindRegularFile(caller_, kRootInodeId, "a")), InodeId{});
-  EXPECT_LT(simulator_.elapsed() - start_time, 100ms);
 }
 
 }  // namespace
