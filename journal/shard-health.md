@@ -163,3 +163,28 @@ No loss or wrong answer was found in the failover:
   A file that a mount has open without a read grant was not isolated in that way.
 - **Eviction and key revocation,** also through a relay, while the map changed several times a second: in eight cases, no write to an open file was accepted afterwards.
 - **The link count of a split directory** was right in 4,017 calls beside renames and ten failovers.
+
+### A second test
+
+By another model, on real processes at commit 92dab15d and a load average of 40 to 300. Each case ran once. The five runs under the promise checker had 299,000 calls and no violation, and no stall needed an operator.
+
+| Fault | Result |
+| --- | --- |
+| Ten rounds of at least 22 s, each with a one-way partition, a disk that takes 0.2 or 1 s, and 10 to 30% loss from one server | Longest call 11.7 s, when an active server reached two of six storage nodes. No eviction |
+| The leader is cut off from a metadata server; from a storage node, for 32 s | Named after 5 to 6 s, down after 9 to 11 s, and stable until the repair |
+| That cut recurs four times, for 9 s of every 12 | The shard returned once, and then stayed away |
+| The leader loses one metadata server after another | It moved the shards of two, and resigned at the third. Longest call 0.8 s |
+| A consumer's relay is killed, paused and cut off | Its 83,577 records equal those of a direct consumer |
+| A relayed consumer's key is revoked | It exits, without the record of a file that was created 1 s later |
+| Two of four metadata servers and three storage nodes run 0.2.0, and one mount cannot reach a server | Longest call 11.0 s. The mount drew its relay at random with repetition, and servers of 0.2.0 refuse. It now tries each once; that was not measured |
+| Twelve silent failovers of a shard, each 0.05 or 0.55 s after the last takeover | None of 8 idle mounts with a lock and a stream was evicted |
+| Such mounts are paused or cut off for 5 to 9.5 s, and in most runs their server fails near the end of that | None of 14 was evicted, in eight runs with five timings |
+
+`status` named every slow disk, and every partition that delayed a call. It never named packet loss from a storage node or a map server, and showed `server_slow` in three of those ten rounds.
+
+Two results were not caused by the system:
+
+- **A server that was cut off came up again every 8 s.** `drop_packets` matches the group id of a socket, which a closed socket lacks, so its queued heartbeats were still retransmitted.
+  With a connection mark in the rule, the server stayed down. The two rows about the leader's repeated cuts used the unmarked rule, as the repository's scenarios still do.
+- **A killed storage node seemed to stall the main job for 47 s** at a load average over 250, and for 1 to 5 s at 110 to 140. At 43 to 78, alternating runs had longest samples of
+  276, 236 and 155 ms with the kill, and 326, 139 and 217 ms without it.
