@@ -126,3 +126,18 @@ def test_delayed_rename_keeps_the_mount_on_a_file(cluster: Cluster, tmp_path: Pa
         assert (mount / "file").read_text() == "local"
     finally:
         subprocess.run(["umount", mount / "file"], check=False)
+
+
+@pytest.mark.parametrize(("written_name", "expected_content"), [("a", "ax"), ("b", "a")])
+def test_rename_beside_a_paused_writer_keeps_the_content_of_the_source(
+    cluster: Cluster, written_name: str, expected_content: str
+) -> None:
+    mount, paused_mount = cluster.mount(), cluster.mount()
+    for name in ("a", "b"):
+        (mount / name).mkdir()
+        (mount / name / "file").write_text(name)
+    with hold_stream(paused_mount / written_name / "file"):
+        rename_during_pause(paused_mount, mount / "a" / "file", mount / "b" / "file").result()
+    assert (mount / "b" / "file").read_text() == expected_content
+    assert os.listdir(mount / "a") == []
+    assert cluster.get_status()["recent_evictions"] == []
