@@ -3,6 +3,30 @@
 These tables stood in docs/sizing.md until the runs of `where-the-time-goes.md` replaced them. Each figure is from one run unless a
 range is given. That page describes the machines and has the commands.
 
+## During the work on 0.3.0
+
+The main job ran with default settings, which include encryption, through 4,032 mounts, with 200 epochs a minute and three feed consumers. Except for 0385055a, it had 112 client hosts
+of 4 vCPUs, 80 storage hosts and 32 metadata hosts of 3, and five others: 797 vCPUs. They are AMD EPYC virtual machines with 4 GiB per vCPU, whose speed differs by a factor of 2 or more. Their network is a
+software tunnel with a round trip of 2 to 3 ms, which costs about 0.2 ms of CPU time per packet. Latency is from create to close. Each figure is from one run.
+
+| Case | Commit | Result | Steal of client hosts: median, most | Target |
+| --- | --- | --- | --- | --- |
+| A fixed 20,000 files/s from idle, for 5 minutes | 5f5b0117 | **18,938 files/s**; p50 92 ms, **p99 3.5 s**; 15,790 and 6.6 s in the worst 10 s; feed lag p99 325 ms. 16 hosts never caught up, so the longest stall is the whole run | 10%, 49% | 20,000; 100 ms after 10 s; stall 3 s; lag 100 ms |
+| The same for 80 s with fewer probes of slow servers, on quieter machines. A metadata host is lost at second 69 | c777b99b | **19,913 files/s**, and 19,522 in seconds 10 to 15; p50 85 ms, **p99 1.0 s**. The loss stalls the median host for 5.1 s. 5,422 tasks on 72 hosts are unfinished 3 s after the last arrival, and the longest stall is the whole run | 5%, 42% | The same |
+| A fixed 10,000 files/s from idle, for 5 minutes | 5f5b0117 | 9,981 files/s; p50 26 ms, p99 344 ms; 9,797 and 510 ms in the worst 10 s; feed lag p99 97 ms. One host did not catch up, and stalled for 161 s | 14%, 55% | |
+| The same run's 38 hosts with under 10% steal time | | The median one's p99 is 88 ms, and the highest 144; longest stall 3.6 s | | |
+| Saturated by 20 tasks per host, for 20 s | 5f5b0117 | 15,951 files/s; p50 43 ms, p99 211 ms; longest stall 8.8 s | 14%, 65% | |
+| At 90% of that rate, a storage host is lost; then a metadata host; then their failure domain of five | 63c7c4d5 | The median host's longest call on a file: no stall seen; 2.0 s; **5.8 s**. Its p99 is 112 ms before, and 10 to 12 s later 96; 88; 713. Four hosts did not catch up | 14%, 66% | Stall 3 s; p99 100 ms after 10 s |
+| 4,046 mounts read one file of 2 MiB: the median mount; the last | 0385055a, with relays | 3.6 s; 4.9 s. An unrelated client's small file takes 17 ms, as when idle, and at most 1.0 s | About 15%, 70% | |
+| They start one program of 6.5 MiB | The same | 4.8 s; 13.1 s | The same | |
+| They follow one log | The same | An append takes 1.0 s, and an unrelated small file on that shard 44 ms | The same | |
+| `chown` of a directory that they use | The same | 1.3 s | The same | |
+| The busiest of 32 shards over the median, 20 s after 500 mounts start 1,000 files/s | Just before d1b69087 | 2.1; 1.9; 1.8 times the requests, in three runs | One machine | 2 |
+
+Both runs of 5 minutes had an hourly snapshot schedule, a snapshot after 110 s, which took 2.8 and 0.7 s, and coding of the job's own large files in the last 100 s.
+No run of the main job had a failed call, a wrong answer or an eviction. The promise checker ran beside those of 5 minutes and that with three failures, and found no violation.
+On quieter machines, 99140f22 saturated at 19,514 files/s for 5 minutes, with a p99 of 126 ms.
+
 ## The main job at the design size
 
 **No run of 5 minutes has met the p99 limit of 100 ms, so both targets are missed:** 20,000 files/s of the

@@ -411,3 +411,65 @@ Both have relays on. No call failed and no client was evicted.
 
 So the probes had been half of an overloaded shard's requests, and had made healthy servers fail. The rate is now reached within 10 s. The p99 is not, because client and storage hosts are 70 to 80% busy.
 While it worked off its backlog, the older build verified 24,000 to 26,000 files/s for 15 s, so these machines have that capacity in all.
+
+## Five minutes again, e499d2ad
+
+This build has the changes of `overloaded-hosts.md`. The layout is that of 5f5b0117, on other machines and Linux 7.3. Each run started a new cluster, and stepped from idle to 20,000 files/s.
+Both had an hourly schedule, a snapshot after about 100 s, which took 1.2 and 2.9 s, and coding of the job's large files as 12+3 in the last 100 s, which coded 23 and 16 GB.
+
+The first run has no verdict of the promise checker: its host lacked `libaio`, so the checker's threads failed, and its three killed mounts were evicted after the job. The run was repeated for that reason.
+An attempt in between began before the servers listened, and ran no job.
+
+| | 5f5b0117 | First run | Second run |
+| --- | --- | --- | --- |
+| Verified files/s | 18,938 | **19,944** | **19,268** |
+| Create to close: p50, p99 (ms) | 92, 3,523 | 51, **1,393** | 52, **1,896** |
+| Files/s in seconds 10 to 20 | | 18,912 | 20,047 |
+| The median host's p99 in 10 s (ms) | 183 to 6,200 | 110 to 434 | 101 to 365 |
+| Hosts that did not catch up; their abandoned tasks | 16; 47,087 | 6; 7,476 | 11; 25,234 |
+| Longest stall: the median host, the worst (s) | | 9.6, 222 | 12.6, 344 |
+| Steal of client hosts: median, most | 10%, 49% | 11%, 35% | 10%, 71% |
+| Client hosts: busy, idle, steal | 65%, 22%, 12% | 60%, 27%, 13% | 60%, 28%, 12% |
+| Storage hosts: busy, steal; metadata hosts | 61%, 15%; 49%, 13% | 59%, 12%; 45%, 12% | 58%, 13%; 45%, 12% |
+| CPU ms per file: mount, its caller, shard, storage node | 9.0, 2.6, 1.0, 3.3 | 7.9, 2.4, 0.9, 2.9 | 8.0, 2.4, 0.9, 3.0 |
+| The tunnel and kernel threads of all hosts | 11.4 | 10.3 | 10.6 |
+| A journal batch; one replica's append: mean (ms) | 29.7; 3.9 | 16.5; 2.3 | 18.5; 2.6 |
+| Requests at shards; `GetInode`; `ReadDirectory`, per file | 9.4; 1.35; 1.46 | 7.9; 0.73; 0.38 | 8.0; 0.77; 0.34 |
+| Packets per file | 60 | 54 | 55 |
+| Calls that the promise checker judged, without a violation | 44,459 | No verdict | 65,053 |
+
+The machines differ, and the bounded probes came in between, so no gain can be assigned to one change. No call failed, no shard moved, and no client of the job was evicted.
+
+**Hosts now recover.** In the first run, 18 hosts had a p99 above 1 s around second 160, and the cluster then verified 20,400 to 22,200 files/s for 90 s. Only 6 were still behind at the end.
+
+**The others lack CPU time.** A share is 179 files/s at about 14 ms each, or 2.5 of a host's 4 vCPUs. Of the 17 hosts that ended with a backlog, 14 had 20 to 71% steal time over the whole run.
+The slowest then verify far less than their capacity, because their 36 mounts let all tasks [advance equally](overloaded-hosts.md#not-kept-an-order-for-hosts-with-many-mounts).
+
+| Steal of a client host, second run | Hosts | Their p99 (ms): median, most | Longest stall (s) |
+| --- | --- | --- | --- |
+| 0 to 10% | 56 | 241, 721 | 37 |
+| 10 to 20% | 43 | 438, 12,482 | 127 |
+| 20 to 30% | 7 | 1,132, 19,059 | 271 |
+| 30 to 40% | 3 | 5,872, 10,737 | 202 |
+| 40 to 80% | 3 | 26,709, 130,460 | 344 |
+
+**No host would meet 100 ms anyway.** On the idle cluster, `network-floor` had a p50 of 16 ms and a p99 of **108 ms**. Under load, a thread waited for a core for half of the time on the median client host and storage host.
+
+Two things are unexplained. `rename` had a p99 of 3.3 and 6.3 s, against 0.6 and 0.7 for `create`. And in the second run, calls on many hosts took 4 to 8 s around second 145, while one metadata host lost about 60% of its time and kept its shard.
+
+### Failures at 18,000 files/s
+
+That is 90% of the highest rate above, on a new cluster with five failure domains on the same machines. Hosts were cut off at seconds 21, 43 and 68 of 120. The run verified 17,397 files/s, and ten client hosts did not catch up.
+The promise checker found no violation in 38,696 calls, and the consumers' checks passed.
+
+| Lost | A host's longest call on a file: median, 90% of hosts (s) | The median host's p99 in 2 s (ms) | Takeovers (s) |
+| --- | --- | --- | --- |
+| A storage host | None among its 100 slowest calls, which took 3.0 s or more | 137 to 265, against 193 before | |
+| A metadata host | **15.2,** 16.2 | 161 to 195 during the stall, and up to 581 after it | The first did not end; then 2.1 |
+| The rest of that domain, without the map leader | **9.1,** 13.4 | Up to 816, and 310 to 420 after 18 s | Six of 0.7 to 3.0 |
+
+**The successor was the bottleneck.** The lost server was marked down within 2 s. Its successor had 37 to 57% steal time, and went from 2,300 to about 15,000 received packets a second as 4,000 clients connected, with 5% idle time.
+It had not begun to serve after 10.5 s, when the map server moved both its shards because clients could not reach it. The takeover of 7.5 s under 0385055a had the same two conditions, so it is no accident.
+The map server could avoid a successor with much steal time, or clients could connect more slowly. Neither is built.
+
+One more shard moved because its server was slow. From 10 s after the last arrival on, a client host with a backlog had 72 to 90% steal time, and its sampler of 1 s ran only every 4 s. Its 36 mounts were evicted, which failed 82 calls with `EIO`.
