@@ -465,11 +465,11 @@ The promise checker found no violation in 38,696 calls, and the consumers' check
 | Lost | A host's longest call on a file: median, 90% of hosts (s) | The median host's p99 in 2 s (ms) | Takeovers (s) |
 | --- | --- | --- | --- |
 | A storage host | None among its 100 slowest calls, which took 3.0 s or more | 137 to 265, against 193 before | |
-| A metadata host | **15.2,** 16.2 | 161 to 195 during the stall, and up to 581 after it | The first is unknown; then 2.1 |
+| A metadata host | **15.2,** 16.2 | 161 to 195 during the stall, and up to 581 after it | The first did not end; then 2.1 |
 | The rest of that domain, without the map leader | **9.1,** 13.4 | Up to 816, and 310 to 420 after 18 s | Six of 0.7 to 3.0 |
 
 **The successor was the bottleneck.** The lost server was marked down within 2 s. Its successor had 37 to 57% steal time, and went from 2,300 to about 15,000 received packets a second as 4,000 clients connected, with 5% idle time.
-After 10.5 s, the map server moved both its shards because clients could not reach it. Its log of that time was not kept. The takeover of 7.5 s under 0385055a had the same two conditions.
+After 10.5 s, the map server moved both its shards because clients could not reach it. Its log shows that it had not begun to serve the new one. The takeover of 7.5 s under 0385055a had the same two conditions.
 The map server could avoid a successor with much steal time, or clients could connect more slowly. Neither is built.
 
 One more shard moved because its server was slow. From 10 s after the last arrival on, a client host with a backlog had 72 to 90% steal time, and its sampler of 1 s ran only every 4 s. Its 36 mounts were evicted, which failed 82 calls with `EIO`.
