@@ -110,3 +110,21 @@ A second model, which had written none of the code or the checks, compared them 
 
 Until the last scans, the victim's errors are still unbounded in time, and an eviction of it is accepted after a pause of any length.
 The four directed scenarios of `SnapshotSimulationTest` alone reach its minimum of expired rounds, so the random seeds now need one such round instead of four. That is a count of coverage, and every invariant is still checked in both.
+
+The same review covered other late changes of tests. When lookups were no longer deferred, two cases of `test_mount_deferred_renames.py` became one expected failure, which stops before
+it compares the content. A new test compares it again. `CodingLoadTest` got more files for a second measurement; its first bounds also hold with the former number (1.31 MiB/s).
+
+## The second pass
+
+It followed the last change of the programs, e7ab7c1c, and used the repaired checks. It ran on Linux 7.3 and ext4, at a load average of 50 to 390. No run failed.
+
+| Commit | Run | Result |
+| --- | --- | --- |
+| 9d0a6586 | The audit, seed 2 | 6 of 6 passed in 531 s: 137 faults, 362 snapshots, 35 copies, 19,549 changes of trees, and five histories with 149,153 calls and 317,030 feed records. The longest call took 31.7 s |
+| 9d0a6586 | The audit, seed 3 | The short faults, the crashes and the full pool passed |
+| 9d0a6586 | pjdfstest; fsx with seed 4 | 8,798 checks passed; so did six variants of fsx, on one mount and across two |
+| 9d0a6586 | The simulator, seeds 33,001 to 33,097 | All passed |
+| ad11da06 | Under each of ASan and TSan: a server that one client cannot reach, coding under faults, a crash in a transaction, and the combined features | All passed, without a report |
+| ad11da06 | `fuse_test` under ASan; 11 files of mount and tree tests under TSan | 188 and 116 passed, without a report |
+
+The programs of ad11da06 differ from the last ones only by an unused kind of lookup. Before the pass, three scenarios passed with seed 7 at bc60439a, as a trial of the repaired checks.
