@@ -116,15 +116,23 @@ it compares the content. A new test compares it again. `CodingLoadTest` got more
 
 ## The second pass
 
-It followed the last change of the programs, e7ab7c1c, and used the repaired checks. It ran on Linux 7.3 and ext4, at a load average of 50 to 390. No run failed.
+It followed the last change of the programs, e7ab7c1c, and used the repaired checks. It ran on Linux 7.3 and ext4, at a load average of 16 to 390.
 
 | Commit | Run | Result |
 | --- | --- | --- |
 | 9d0a6586 | The audit, seed 2 | 6 of 6 passed in 531 s: 137 faults, 362 snapshots, 35 copies, 19,549 changes of trees, and five histories with 149,153 calls and 317,030 feed records. The longest call took 31.7 s |
-| 9d0a6586 | The audit, seed 3 | The short faults, the crashes and the full pool passed |
+| 9d0a6586 | The audit, seed 3 | 5 of 6 passed. `test_old_foreign_cloned_and_empty_disks` [failed its last check](#space-that-was-not-returned) |
 | 9d0a6586 | pjdfstest; fsx with seed 4 | 8,798 checks passed; so did six variants of fsx, on one mount and across two |
 | 9d0a6586 | The simulator, seeds 33,001 to 33,097 | All passed |
 | ad11da06 | Under each of ASan and TSan: a server that one client cannot reach, coding under faults, a crash in a transaction, and the combined features | All passed, without a report |
 | ad11da06 | `fuse_test` under ASan; 11 files of mount and tree tests under TSan | 188 and 116 passed, without a report |
 
 The programs of ad11da06 differ from the last ones only by an unused kind of lookup. Before the pass, three scenarios passed with seed 7 at bc60439a, as a trial of the repaired checks.
+
+### Space that was not returned
+
+This failure is open, and the run was not repeated. The record, the history, the traces and `fsck` had passed. All files and snapshots were then deleted, but `raw_bytes` did not reach 0 within 180 s,
+while the host was mostly idle. The test kept neither the remaining size nor the disks.
+
+The traces have no deletion on any node for four segments of one shard: three with six fragments, written at epochs 24 to 62, and one that a stable mount wrote at epoch 26. So that shard probably still referred to them.
+A fifth segment has a deletion on other nodes, but none on `storage-0`. The traces do not tell whether a snapshot's retention, an unlinked file that counted as open, or a process of the test kept them.
