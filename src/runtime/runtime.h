@@ -53,6 +53,8 @@ class Runtime {
 
   virtual Network& network() = 0;
   virtual Disk& disk() = 0;
+  // Returns the present limit on the process's open descriptors; see descriptor_budget.h.
+  virtual size_t GetDescriptorLimit() = 0;
 
   // Runs `function` on a worker thread. It runs to its end even if the task is cancelled, so it
   // must own everything that it uses. In protocol code, it may only compute.

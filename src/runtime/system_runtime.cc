@@ -2,6 +2,7 @@
 
 #include <sys/random.h>
 #include <sys/resource.h>
+#include <unistd.h>
 
 #include <random>
 
@@ -90,6 +91,7 @@ class LinuxRuntime final : public SystemRuntime {
   }
   Network& network() override { return *network_; }
   Disk& disk() override { return *disk_; }
+  size_t GetDescriptorLimit() override { return sysconf(_SC_OPEN_MAX); }
   void ReachTracePoint(std::string_view name) override { CheckCrashPoint(name); }
   void RecordAuditEvent(const AuditEvent& event) override { AppendToAuditTrace(event); }
 

@@ -58,6 +58,8 @@ class SimulatedProcess final : public Runtime, private Network {
   // Delays each wake-up, as on an overloaded machine.
   void SetSchedulingDelay(Duration delay) { scheduling_delay_ = delay; }
   void SetWallClockSkew(Duration skew) { wall_clock_skew_ = skew; }
+  // Only changes the result of GetDescriptorLimit.
+  void SetDescriptorLimit(size_t limit) { descriptor_limit_ = limit; }
 
   // Returns the value of GetTime when Simulator::elapsed is `elapsed`.
   TimePoint ToLocalTime(Duration elapsed) const;
@@ -68,6 +70,7 @@ class SimulatedProcess final : public Runtime, private Network {
   std::string GetSecureRandomBytes(size_t size) override;
   Network& network() override { return *this; }
   SimulatedDisk& disk() override { return disk_; }
+  size_t GetDescriptorLimit() override { return descriptor_limit_; }
   Task<> RunOnWorker(std::move_only_function<void()> function) override;
   void ReachTracePoint(std::string_view name) override;
   void RecordAuditEvent(const AuditEvent& event) override;
@@ -88,6 +91,7 @@ class SimulatedProcess final : public Runtime, private Network {
   TimePoint clock_origin_;
   Duration wall_clock_skew_{};
   Duration scheduling_delay_{};
+  size_t descriptor_limit_ = size_t{1} << 20;
   uint64_t wakeups_until_pause_ = 0;
   Duration wakeup_time_ = Duration::max();  // Queued wake-ups with another time are obsolete.
   bool is_running_ = true;
