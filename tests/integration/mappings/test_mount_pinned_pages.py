@@ -18,6 +18,7 @@ import pytest
 
 from harness import Cluster, Mount, wait_until
 from harness.kernel import requires_shared_mappings
+from harness.static_file_system import mount_static_file_system
 from harness.system_calls import IOCB_CMD_PREAD, run_aio
 
 pytestmark = requires_shared_mappings
@@ -73,9 +74,9 @@ class MappedFile:
 
 
 @pytest.fixture(scope="module")
-def source_mount(shared_cluster: Cluster, shared_mounts: tuple[Mount, Mount]) -> Mount:
-    (shared_mounts[0] / "source").write_bytes(DATA)
-    return shared_cluster.mount()
+def source_mount() -> Iterator[Mount]:
+    with mount_static_file_system(DATA) as mount:
+        yield mount
 
 
 @pytest.fixture(scope="module")
