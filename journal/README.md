@@ -157,6 +157,7 @@ An entry describes its own time, and the [manual](../README.md#documentation) th
 - [Mapped pages in a hidden inode](hidden-inode.md)
 - [Shared writable mappings](shared-mappings.md)
 - [Direct reads into a shared mapping](pinned-pages.md)
+- [When a mount may touch its callers](caller-access.md)
 - [Stale pages and sizes of open files](kernel-file-cache.md)
 - [Stale entries, times and groups on a mount](kernel-timeouts.md)
 - [The kernel's directory cache](directory-cache.md)

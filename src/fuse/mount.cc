@@ -104,6 +104,7 @@ Task<Status> ServeMount(SystemRuntime& runtime, Client& client, MountOptions opt
                                          {.capabilities = kCapabilities, .extended_flags = flags}));
   CO_ASSIGN_OR_RETURN(const auto identity, fuse::ReadFileIdentity(options.mount_point));
   mount.device = identity.device;
+  mount.callers.device = mount.session.device();
   mount.mapping_scanner.set_device(mount.device);
   mount.inode_updater.SetMount(options.mount_point, mount.device);
   fuse::RemountFence remount_fence(runtime, client);

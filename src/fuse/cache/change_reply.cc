@@ -1,5 +1,6 @@
 #include "fuse/cache/change_reply.h"
 
+#include "fuse/caller/blocked_call.h"
 #include "fuse/caller/call_buffers.h"
 
 namespace epochfs::fuse {
@@ -18,10 +19,11 @@ constexpr Duration kProofTimeout = 5s;
 
 // Returns whether the thread is blocked in a read, a write or a page fault of its program. A write
 // holds the inode lock while it faults in its buffer, before any request, so it blocks the probe.
-bool HasLeftZeroingCall(CallerInspector& inspector, pid_t thread_id) {
-  const auto call = inspector.ReadSystemCall(thread_id, InodeId{});
-  return call && (call->is_page_fault || call->type == SystemCall::Type::kAio ||
-                  IsReadCall(*call) || IsWriteCall(*call));
+Task<bool> HasLeftZeroingCall(CallerContext& callers, pid_t thread_id) {
+  const SystemCall call =
+      (co_await ReadBlockedCall(callers, thread_id)).value_or(BlockedCall()).call;
+  co_return call.is_page_fault || call.type == SystemCall::Type::kAio || IsReadCall(call) ||
+      IsWriteCall(call);
 }
 
 }  // namespace
@@ -33,7 +35,7 @@ bool ChangeReply::MayBePending(Stage stage) const {
   if (thread_id_ == 0) return probe_ != Probe::kUnavailable;
   return stage == Stage::kAttributesStored
              ? inspector_.ReadState(thread_id_) == ThreadState::kRunning
-             : !IsSleepingOrExited() && !HasLeftZeroingCall(inspector_, thread_id_);
+             : !IsSleepingOrExited() && !has_left_zeroing_call_;
 }
 
 Task<> ChangeReply::WaitForStage(Runtime& runtime, Stage stage, std::function<void()> start_probe) {
@@ -43,6 +45,10 @@ Task<> ChangeReply::WaitForStage(Runtime& runtime, Stage stage, std::function<vo
   const Duration start_cpu_time = inspector_.ReadCpuTime(thread_id_);
   for (Duration interval = kMinPollInterval; MayBePending(stage);
        interval = std::min(2 * interval, kMaxPollInterval)) {
+    if (stage == Stage::kPagesZeroed && thread_id_ != 0) {
+      if (co_await HasLeftZeroingCall(callers_, thread_id_)) has_left_zeroing_call_ = true;
+      if (has_left_zeroing_call_) break;
+    }
     const bool is_thread_visible = start_cpu_time != Duration::max();
     if (!is_thread_visible || interval >= kProbePollInterval) start_probe();
     co_await RunUntil(applied_.Wait(), runtime.Sleep(interval));

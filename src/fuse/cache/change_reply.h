@@ -4,7 +4,7 @@
 
 #include <functional>
 
-#include "fuse/caller/caller_inspector.h"
+#include "fuse/caller/calling_thread.h"
 #include "runtime/runtime.h"
 #include "runtime/sync.h"
 
@@ -24,8 +24,8 @@ class ChangeReply {
   };
 
   // `thread_id` is 0 outside the mount's PID namespace.
-  ChangeReply(CallerInspector& inspector, pid_t thread_id, bool holds_inode_lock)
-      : inspector_(inspector),
+  ChangeReply(CallerContext& callers, pid_t thread_id, bool holds_inode_lock)
+      : callers_(callers),
         thread_id_(thread_id),
         probe_(holds_inode_lock ? Probe::kUnstarted : Probe::kUnavailable) {}
 
@@ -48,9 +48,11 @@ class ChangeReply {
     return inspector_.HasStateOrExited(thread_id_, ThreadState::kSleeping);
   }
 
-  CallerInspector& inspector_;
+  CallerContext& callers_;
+  CallerInspector& inspector_ = callers_.inspector;
   const pid_t thread_id_;
   Probe probe_;
+  bool has_left_zeroing_call_ = false;
   bool has_wait_ended_ = false;  // By the thread's CPU time, or by the timeout.
   Event applied_;
 };

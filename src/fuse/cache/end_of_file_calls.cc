@@ -51,7 +51,7 @@ Task<Result<bool>> MayBeRollback(EndOfFileCall context, uint64_t size) {
   const auto& [request, client, kernel_sizes, file, node] = context;
   if (!kernel_sizes.MayBeCachedSize(node, size)) co_return false;
   CO_ASSIGN_OR_RETURN(const SystemCall call, co_await ReadSystemCall(request, node.inode()));
-  if (call.type != SystemCall::Type::kUnknown)
+  if (call.type != SystemCall::Type::kUnknown && call.type != SystemCall::Type::kKernelThread)
     co_return call.type != SystemCall::Type::kSynchronous;
   // Before ftruncate, but not before a rollback, the kernel looks for capabilities to remove.
   co_return request.previous_trace().capability_query != node.inode();
@@ -74,7 +74,7 @@ Task<Result<uint64_t>> WriteOrAppend(EndOfFileCall context, uint64_t offset, Wri
   if (!HasErrorCode(result, ErrorCode::kVersionMismatch)) co_return result;
 
   CO_ASSIGN_OR_RETURN(const SystemCall call, co_await ReadSystemCall(request, node.inode()));
-  if (call.type == SystemCall::Type::kSynchronous) {
+  if (call.type == SystemCall::Type::kSynchronous || call.type == SystemCall::Type::kKernelThread) {
     co_return co_await write(/*is_append=*/(call.write_flags & RWF_APPEND) != 0 ||
                              (has_append_flag && (call.write_flags & kNoAppendWriteFlag) == 0));
   }

@@ -70,7 +70,7 @@ void KernelSizes::RecordRestoredSize(KernelNode node) {
 
 void KernelSizes::RecordChangingThread(KernelNode node, pid_t thread_id, bool holds_inode_lock) {
   AcquireNode(node)->sizes.change_reply =
-      std::make_shared<ChangeReply>(callers_.inspector, thread_id, holds_inode_lock);
+      std::make_shared<ChangeReply>(callers_, thread_id, holds_inode_lock);
 }
 
 bool KernelSizes::HasAppliedChangeReply(KernelNode node, pid_t thread_id) {
@@ -137,22 +137,29 @@ void KernelSizes::RecordSize(KernelNode node, uint64_t size) {
 }
 
 Task<Result<BytesList>> KernelSizes::ReadPages(KernelNode node, FileHandle file, uint64_t offset,
-                                               size_t size, std::function<bool()> may_interrupt) {
+                                               size_t size,
+                                               std::function<Task<bool>()> may_interrupt) {
   const NodeReference state = AcquireNode(node);
   CO_RETURN_IF_ERROR(co_await PreparePageRead(node, file, offset, size));
+  bool may_fail = true;
   for (int read_count = 1;; ++read_count) {
     CO_ASSIGN_OR_RETURN(BytesList data, co_await client_.Read(file, offset, size));
     const uint64_t end_offset = offset + GetTotalSize(data);
     PendingZeroings& zeroings = state->sizes.zeroings;
     Result<bool> must_repeat = true;
-    if (end_offset == offset + size || co_await PrepareShortPageRead(node, file, end_offset))
-      must_repeat = co_await zeroings.WaitForThreads(callers_, offset, end_offset);
+    if (end_offset == offset + size || co_await PrepareShortPageRead(node, file, end_offset)) {
+      must_repeat = false;
+      if (may_fail) must_repeat = co_await zeroings.WaitForThreads(callers_, offset, end_offset);
+    }
     if (must_repeat.value_or(false)) {
       if (read_count < kMaxPageReadCount) continue;
       must_repeat = MakeError(ErrorCode::kInterrupted, "the size of inode={} changes too often",
                               node.inode());
     }
-    if (!must_repeat && may_interrupt()) co_return std::unexpected(must_repeat.error());
+    if (!must_repeat && std::exchange(may_fail, false)) {
+      if (co_await may_interrupt()) co_return std::unexpected(must_repeat.error());
+      continue;  // `data` may be outdated after that suspension.
+    }
     for (const uint64_t zeroed_offset : zeroings.ListOffsets(offset, end_offset))
       RecordPadding(node, zeroed_offset);
     co_return data;
@@ -278,7 +285,7 @@ Task<> KernelSizes::PrepareSeekReply(KernelNode node, uint64_t size) {
 void KernelSizes::RecordSeekingThread(KernelNode node, pid_t thread_id) {
   if (OpenNode* state = FindNode(node))
     state->seek_reply =
-        std::make_shared<ChangeReply>(callers_.inspector, thread_id, /*holds_inode_lock=*/true);
+        std::make_shared<ChangeReply>(callers_, thread_id, /*holds_inode_lock=*/true);
 }
 
 // The thread reads the cached size after it has dropped the pages of an outdated one.

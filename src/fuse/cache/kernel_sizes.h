@@ -79,7 +79,7 @@ class KernelSizes {
   // Returns the data for a read into the page cache. The reply must follow without a suspension.
   // Instead of data that the kernel may briefly zero, it gives kInterrupted if `may_interrupt`.
   Task<Result<BytesList>> ReadPages(KernelNode node, FileHandle file, uint64_t offset, size_t size,
-                                    std::function<bool()> may_interrupt);
+                                    std::function<Task<bool>()> may_interrupt);
   // Call after the kernel has accepted the reply to a write or a copy, or to a truncation.
   void RecordWrite(KernelNode node, uint64_t end_offset);
   void RecordTruncation(KernelNode node, uint64_t size);

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <bit>
 
+#include "fuse/caller/blocked_call.h"
 #include "fuse/caller/call_buffers.h"
 #include "runtime/backoff.h"
 
@@ -51,19 +52,23 @@ Task<Result<bool>> PendingZeroings::WaitForThreads(CallerContext& context, uint6
   Backoff backoff(context.runtime, kMinPollInterval, kMaxPollInterval);
   for (bool has_waited = false;; has_waited = true) {
     Progress progress = Progress::kEnded;
+    Reply pending_reply;
     std::erase_if(replies_, [&](Reply& reply) {
       if (progress != Progress::kEnded || !reply.is_exposed || !reply.MayZero(offset, end_offset))
         return false;
       progress = ReadProgress(context.inspector, reply);
+      pending_reply = reply;
       return progress == Progress::kEnded;
     });
     if (progress == Progress::kEnded) co_return has_waited;
     // The kernel repeats a failed readahead, and the failure passes the page's lock on.
-    if (progress == Progress::kBlockedOnPage || context.runtime.GetTime() >= deadline) {
+    if (context.runtime.GetTime() >= deadline ||
+        (progress == Progress::kUninterruptible &&
+         co_await IsWaitingToZero(context, pending_reply))) {
       co_return MakeError(ErrorCode::kInterrupted,
                           "another thread would zero a page read at offset={}", offset);
     }
-    co_await backoff.Wait();
+    if (progress == Progress::kRunning) co_await backoff.Wait();
   }
 }
 
@@ -79,17 +84,23 @@ bool PendingZeroings::Reply::MayZero(uint64_t offset, uint64_t end_offset) const
   return offset <= size && size < end_offset;
 }
 
+Task<bool> PendingZeroings::IsWaitingToZero(CallerContext& context, Reply reply) {
+  const auto blocked = co_await ReadBlockedCall(context, reply.thread->thread_id());
+  if (!blocked || reply.thread->request_count() != reply.request_count) co_return false;
+  if (blocked->is_blocked_on_page && !IsTransfer(blocked->call)) co_return true;
+  std::erase_if(replies_, [&](const Reply& other) {
+    return other.thread == reply.thread && other.request_count == reply.request_count;
+  });
+  co_return false;
+}
+
 PendingZeroings::Progress PendingZeroings::ReadProgress(CallerInspector& inspector, Reply& reply) {
   const pid_t thread_id = reply.thread->thread_id();
   if (reply.thread->request_count() != reply.request_count) return Progress::kEnded;
-  // Until it has zeroed the page, the thread blocks on nothing else. It can wake between the reads.
-  const bool was_blocked = inspector.ReadState(thread_id) != ThreadState::kRunning;
-  if (was_blocked && inspector.IsBlockedOnPage(thread_id)) {
-    if (const std::optional<SystemCall> call = inspector.ReadSystemCall(thread_id, InodeId{}))
-      return IsTransfer(*call) ? Progress::kEnded : Progress::kBlockedOnPage;
-  } else if (was_blocked && inspector.ReadState(thread_id) != ThreadState::kRunning) {
-    return Progress::kEnded;
-  }
+  // Until it has zeroed the page, the thread blocks on nothing else.
+  const ThreadState state = inspector.ReadState(thread_id);
+  if (state == ThreadState::kUninterruptible) return Progress::kUninterruptible;
+  if (state != ThreadState::kRunning) return Progress::kEnded;
   const Duration cpu_time = inspector.ReadCpuTime(thread_id);
   if (!reply.start_cpu_time) reply.start_cpu_time = cpu_time;
   const bool has_run =

@@ -38,9 +38,12 @@ class PendingZeroings {
     bool is_exposed = false;
     std::optional<Duration> start_cpu_time;
   };
-  enum class Progress : uint8_t { kRunning, kBlockedOnPage, kEnded };
+  enum class Progress : uint8_t { kRunning, kUninterruptible, kEnded };
 
   static Progress ReadProgress(CallerInspector& inspector, Reply& reply);
+  // For a `reply` whose progress is kUninterruptible. Returns whether its thread waits for a page
+  // in order to zero it, and removes the reply if the thread is past that.
+  Task<bool> IsWaitingToZero(CallerContext& context, Reply reply);
 
   std::vector<Reply> replies_;  // At most one for each thread.
 };

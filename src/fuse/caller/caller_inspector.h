@@ -51,14 +51,18 @@ class CallerInspector {
   // Sets only the supplementary groups, and the ids that root in a user namespace covers.
   virtual Credentials ReadGroupsAndIdMaps(pid_t thread_id) = 0;
   virtual ThreadState ReadState(pid_t thread_id) = 0;
-  // Returns whether the thread waits for the lock or the writeback of a page.
-  virtual bool IsBlockedOnPage(pid_t thread_id) = 0;
   // Returns Duration::max() if it is unknown, as after the thread's exit.
   virtual Duration ReadCpuTime(pid_t thread_id) = 0;
   // Returns whether the thread will exit as soon as its request is answered.
   virtual bool HasFatalSignalPending(pid_t thread_id) = 0;
   // Returns RLIMIT_FSIZE.
   virtual std::optional<uint64_t> ReadFileSizeLimit(pid_t thread_id) = 0;
+
+  // The next five block while the thread is in execve, which can wait for this mount. The event
+  // loop may use them only for its own threads, and for one whose call waits for an unanswered
+  // request other than a flush. For any other, see ReadBlockedCall.
+  // Returns whether the thread waits for the lock or the writeback of a page.
+  virtual bool IsBlockedOnPage(pid_t thread_id) = 0;
   // Returns nullopt for a thread that has yet to block. The type is relative to `inode`.
   virtual std::optional<SystemCall> ReadSystemCall(pid_t thread_id, InodeId inode) = 0;
   // Returns the descriptors of files with a path.

@@ -1,5 +1,7 @@
 #include "fuse/caller/calling_thread.h"
 
+#include <poll.h>
+
 #include "base/log.h"
 
 namespace epochfs::fuse {
@@ -9,7 +11,29 @@ constexpr Duration kWarningInterval = 1min;
 constexpr Duration kMinSleepPollInterval = 10us;
 constexpr Duration kMaxSleepPollInterval = 30s;
 
+bool IsConnected(int device) {
+  pollfd event{.fd = device};
+  return poll(&event, 1, /*timeout=*/0) <= 0;  // An aborted connection reports POLLERR.
+}
+
 }  // namespace
+
+bool CallingThread::IsPinned() const { return !is_answered() && IsConnected(context_.device); }
+
+Task<bool> CallingThread::StoreInMemory(
+    Bytes data, std::function<std::vector<iovec>(CallerInspector&, pid_t)> find_buffers) {
+  if (data.empty()) co_return true;
+  store_ = RevocableStore::Create(std::move(data)).value_or(nullptr);
+  if (!store_) co_return false;
+  const auto copy_data = [store = store_, find_buffers, device = context_.device](
+                             CallerInspector& inspector, pid_t thread_id) {
+    return store->CopyTo(thread_id, find_buffers(inspector, thread_id),
+                         std::bind_front(IsConnected, device));
+  };
+  const std::optional<bool> is_stored = co_await InspectCallMemory(copy_data);
+  if (is_stored) store_.reset();
+  co_return is_stored.value_or(false);
+}
 
 void CallingThread::LogRefusal(InodeId inode, std::string_view reason) const {
   const TimePoint now = context_.runtime.GetTime();

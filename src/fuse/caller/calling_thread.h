@@ -3,34 +3,29 @@
 #pragma once
 
 #include "fuse/caller/caller_inspector.h"
+#include "fuse/caller/keyed_workers.h"
+#include "fuse/caller/revocable_store.h"
 #include "fuse/caller/thread_record.h"
 #include "runtime/compute_on_worker.h"
 #include "runtime/runtime.h"
 
 namespace epochfs::fuse {
 
-// Refers to a Runtime or a WorkerPool.
-class WorkerReference {
- public:
-  template <typename Executor>
-  explicit WorkerReference(Executor* executor)
-      : run_(std::bind_front(&Executor::RunOnWorker, executor)) {}
-  Task<> RunOnWorker(std::move_only_function<void()> function) { return run_(std::move(function)); }
-
- private:
-  std::function<Task<>(std::move_only_function<void()>)> run_;
-};
-
 // What the calling threads of one mount share.
 struct CallerContext {
   Runtime& runtime;
   CallerInspector& inspector;
-  WorkerReference path_readers;
-  WorkerReference buffer_readers;
+  WorkerReference workers;
+  KeyedWorkers path_readers{workers, /*max_count_per_key=*/8};       // By uid.
+  KeyedWorkers buffer_readers{workers, /*max_count_per_key=*/1024};  // By uid.
+  KeyedWorkers call_readers{workers, /*max_count_per_key=*/1};       // By thread id.
+  int device = -1;  // Of the FUSE connection. An abort releases all threads without a reply.
   ThreadTable threads{};
   TimePoint next_refusal_warning_time{};
 };
 
+// The kernel pins a thread only until its request is answered. Afterwards, its id can name another
+// process or program. So only this class accesses a caller's memory; see journal/caller-access.md.
 class CallingThread {
  public:
   // Reading a caller's memory can block on a page fault that waits for its request.
@@ -60,17 +55,38 @@ class CallingThread {
   // Hides this request from the thread's next one, which then sees the previous request's trace.
   void KeepTrace() { thread_->trace = previous_trace_; }
 
-  // Runs `function(inspector, thread_id)` on a worker. Returns nullopt after kMemoryReadTimeout.
+  // Runs `function(inspector, thread_id)` on one of the user's `workers`, until `cancellation`
+  // ends. Returns nullopt after that, and unless the thread was pinned throughout.
   template <typename Function>
-  auto InspectMemory(Function function) const {
-    return context_.runtime.RunWithTimeout(RunInspection(std::move(function)), kMemoryReadTimeout);
+  Task<std::optional<std::invoke_result_t<Function, CallerInspector&, pid_t>>> InspectMemoryUntil(
+      Function function, KeyedWorkers& workers, Task<> cancellation) const {
+    if (is_answered()) co_return std::nullopt;
+    KeyedWorkers::Share share = workers.GetShare(caller().uid());
+    auto result = co_await RunUntil(
+        ComputeOnWorker(share,
+                        std::bind_front(std::move(function), std::ref(inspector()), thread_id())),
+        std::move(cancellation));
+    if (!IsPinned()) co_return std::nullopt;
+    co_return result;
   }
 
-  // The same for memory that the call itself will wait for. Returns nullopt once it is answered.
+  // The same for buffers, with kMemoryReadTimeout.
+  template <typename Function>
+  auto InspectMemory(Function function) const {
+    return InspectMemoryUntil(std::move(function), context_.buffer_readers,
+                              context_.runtime.Sleep(kMemoryReadTimeout));
+  }
+
+  // The same without a timeout, for memory that the call itself will wait for.
   template <typename Function>
   auto InspectCallMemory(Function function) const {
-    return RunUntil(RunInspection(std::move(function)), WaitUntilAnswered());
+    return InspectMemoryUntil(std::move(function), context_.buffer_readers, WaitUntilAnswered());
   }
+
+  // Copies `data` to the buffers that `find_buffers` returns on a worker, and returns whether their
+  // current pages have all of it. Call it at most once.
+  Task<bool> StoreInMemory(Bytes data,
+                           std::function<std::vector<iovec>(CallerInspector&, pid_t)> find_buffers);
 
   // ReadSystemCallOrUnknown for a lookup, which reads /proc only once.
   Task<SystemCall> ReadLookupCall();
@@ -83,14 +99,14 @@ class CallingThread {
   // Logs why the call fails, at most once a minute for each mount.
   void LogRefusal(InodeId inode, std::string_view reason) const;
 
- private:
-  template <typename Function>
-  Task<std::invoke_result_t<Function, CallerInspector&, pid_t>> RunInspection(
-      Function function) const {
-    return ComputeOnWorker(
-        context_.buffer_readers,
-        std::bind_front(std::move(function), std::ref(inspector()), thread_id()));
+ protected:
+  // Call before any reply.
+  void RevokeStore() const {
+    if (store_) store_->Revoke();
   }
+
+ private:
+  bool IsPinned() const;
   Task<> WaitUntilAnswered() const {
     while (!is_answered()) co_await context_.runtime.Sleep(kMemoryReadTimeout);
   }
@@ -100,9 +116,11 @@ class CallingThread {
   bool needs_immediate_reply_ = false;
   ThreadRecord::RequestTrace previous_trace_ = thread_->BeginRequest(inspector().ReadClock());
   std::optional<SystemCall> lookup_call_;
+  std::shared_ptr<RevocableStore> store_;  // While a worker may use it.
 };
 
-// Waits until the thread has blocked. Fails if it is killed meanwhile.
+// Waits until the thread has blocked. Fails if it is killed meanwhile. For a flush or a page read,
+// which can be part of an execve or outlast its call, use ReadBlockedCall instead.
 Task<Result<SystemCall>> ReadSystemCall(CallingThread& request, InodeId inode);
 // The same, but returns an unknown call instead of failing.
 Task<SystemCall> ReadSystemCallOrUnknown(CallingThread& request, InodeId inode);

@@ -38,7 +38,7 @@ Task<Status> CheckIoUringTransfer(CallingThread& request, IoUringTracker& tracke
   using enum SystemCall::Type;
   if (!tracker.NeedsInspection(transfer)) co_return {};
   CO_ASSIGN_OR_RETURN(const SystemCall call, co_await ReadSystemCall(request, inode));
-  if (call.type == kSynchronous || call.type == kAio) co_return {};
+  if (call.type == kSynchronous || call.type == kAio || call.type == kKernelThread) co_return {};
 
   const auto inspect_queues = [=](CallerInspector& inspector, pid_t thread_id) {
     std::optional<IoUringQueues> queues = inspector.ReadIoUringQueues(thread_id);

@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <sys/syscall.h>
 #include <sys/uio.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <bit>
@@ -52,12 +53,19 @@ const PathCall* FindPathCall(const SystemCall& call) {
   return path_call == kPathCalls.end() ? nullptr : path_call;
 }
 
-// Returns an empty path on any failure.
+// Returns an empty path on any failure. The page after the path's end can be one that stalls.
 std::string ReadPath(CallerInspector& inspector, pid_t thread_id, uint64_t address) {
-  std::array<char, kMaxPathSize> buffer{};
-  const iovec source{.iov_base = std::bit_cast<void*>(address), .iov_len = buffer.size()};
-  inspector.ReadMemory(thread_id, {&source, 1}, {buffer.data(), buffer.size()});
-  return std::string_view(buffer).contains('\0') ? buffer.data() : "";
+  std::array<char, kMaxPathSize> buffer;
+  const size_t page_size = getpagesize();
+  for (size_t size = 0; size < buffer.size();) {
+    const size_t length =
+        std::min(buffer.size() - size, page_size - ((address + size) % page_size));
+    const iovec source{.iov_base = std::bit_cast<void*>(address + size), .iov_len = length};
+    if (inspector.ReadMemory(thread_id, {&source, 1}, {&buffer[size], length}) != length) break;
+    size += length;
+    if (std::string_view(buffer.data(), size).contains('\0')) return buffer.data();
+  }
+  return "";
 }
 
 // Returns nullopt after a timeout.
@@ -65,8 +73,7 @@ Task<std::optional<std::vector<std::filesystem::path>>> ReadPaths(CallingThread&
                                                                   PathCall path_call,
                                                                   SystemCall call,
                                                                   Duration timeout) {
-  const auto read_paths = [path_call, call, &inspector = request.inspector(),
-                           thread_id = request.thread_id()] {
+  const auto read_paths = [path_call, call](CallerInspector& inspector, pid_t thread_id) {
     std::vector<std::filesystem::path> paths{
         ReadPath(inspector, thread_id, call.arguments[path_call.path_index])};
     if (path_call.second_path_index != 0)
@@ -74,8 +81,8 @@ Task<std::optional<std::vector<std::filesystem::path>>> ReadPaths(CallingThread&
           ReadPath(inspector, thread_id, call.arguments[path_call.second_path_index]));
     return paths;
   };
-  co_return co_await request.context().runtime.RunWithTimeout(
-      ComputeOnWorker(request.context().path_readers, read_paths), timeout);
+  return request.InspectMemoryUntil(read_paths, request.context().path_readers,
+                                    request.context().runtime.Sleep(timeout));
 }
 
 std::string GetLastName(const std::filesystem::path& path) {

@@ -91,6 +91,12 @@ uint64_t ParseNumber(std::string_view text, std::string_view label, int base = 1
   return std::strtoull(FindValue(text, label).c_str(), nullptr, base);
 }
 
+// The status of a kernel thread has no address space. Linux 6.1 lacks the field Kthread.
+bool IsKernelThread(pid_t thread_id) {
+  const std::string status = ReadThreadFile(thread_id, "status");
+  return !status.empty() && !status.contains("\nVmSize:");
+}
+
 // `id_map` is the content of /proc/TID/uid_map or gid_map.
 void ParseIdMap(const std::string& id_map,
                 google::protobuf::RepeatedPtrField<pb::IdRange>& ranges) {
@@ -253,6 +259,8 @@ SystemCall ProcInspector::ParseSystemCall(std::string_view text, pid_t thread_id
   const std::optional<SystemCallFields> parsed_fields = ParseFields(text);
   if (!parsed_fields) return {.is_page_fault = text.starts_with("-1 ")};
   const SystemCallFields& fields = *parsed_fields;
+  if (std::ranges::count(fields, 0) == kFieldCount && IsKernelThread(thread_id))
+    return {.type = kKernelThread};
   // A 32-bit thread, which has other call numbers, has a 32-bit stack pointer.
   const bool may_be_32_bit = fields[kStackPointerFieldIndex] <= UINT32_MAX;
   const std::optional<uint64_t> translated_number =

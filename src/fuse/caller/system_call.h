@@ -13,6 +13,7 @@ struct SystemCall {
     kSynchronous,
     kAio,
     kIoUring,
+    kKernelThread,  // As of a loop device or the NFS server. It makes no system call.
     // The call is unrelated, as when io_uring has interrupted it, or it could not be read.
     kUnknown,
   };

@@ -139,7 +139,8 @@ FoundBuffers FindIoUringBuffers(CallerInspector& inspector, pid_t thread_id,
 
 // Each page of a request has at least one byte.
 bool MayBeSplit(const SystemCall& call, size_t size, uint64_t max_page_count) {
-  if (size < max_page_count) return false;
+  // A kernel thread has no buffers to read, and block devices and NFS promise no atomic write.
+  if (size < max_page_count || call.type == SystemCall::Type::kKernelThread) return false;
   if (call.type != SystemCall::Type::kSynchronous) return true;
   const uint32_t buffer_count = IsVectorCall(call) ? static_cast<uint32_t>(call.arguments[2]) : 1;
   return IsWriteCall(call) && MayFillRequest(size, buffer_count, max_page_count);
@@ -184,7 +185,7 @@ Task<Result<Bytes>> WriteBufferReader::CopyBuffers(Semaphore::Permit& memory) {
 }
 
 Task<Status> WriteBufferReader::SpoolBuffers() {
-  WorkerReference& workers = request_.context().buffer_readers;
+  WorkerReference& workers = request_.context().workers;
   CO_ASSIGN_OR_RETURN(const auto spool,
                       co_await ComputeOnWorker(workers, std::bind_front(SpoolFile::Create, size_)));
   const auto run_copy = [this](ChunkCopy copy_chunk) {
@@ -212,7 +213,6 @@ Task<Result<Bytes>> WriteBufferReader::ReadRange(size_t offset, size_t length,
       return inspector.ReadMemory(source_id, slices, {data.data() + start, chunk_size});
     };
     const std::optional<size_t> copied_size = co_await run_copy(copy_chunk);
-    // After the reply, that memory can belong to another program.
     if (copied_size != chunk_size || request_.is_answered()) {
       co_return MakeError(WriteData::kLoadErrorCode,
                           "offset={} in the buffers of thread_id={} is unreadable", offset + start,
@@ -245,7 +245,7 @@ Task<Result<Bytes>> WriteBufferReader::LoadChunk(std::weak_ptr<WriteBufferReader
         self->memory_ = co_await memory->Acquire(std::min(self->size_, WriteData::kMaxLoadedSize));
       if (self->spool_) {
         load->chunk = co_await ComputeOnWorker(
-            self->request_.context().buffer_readers,
+            self->request_.context().workers,
             std::bind_front(&SpoolFile::ReadRange, self->spool_, offset, length));
         co_return;
       }

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "fuse/caller/blocked_call.h"
 #include "fuse/caller/path_calls.h"
 
 namespace epochfs::fuse {
@@ -52,6 +53,7 @@ Task<> CreateBarrier::PrepareDirectoryReply(CallingThread& request, KernelNode d
         inspector_.ReadProcessId(thread_id) == getpid()) {
       co_return;
     }
+    co_await EndAbandonedCreations(directory);
     co_await runtime_.Sleep(delay);
   }
 }
@@ -81,10 +83,21 @@ bool CreateBarrier::IsPending(Creation& creation) {
   if (!creation.is_answered || !creation.reply.CheckApplied(inspector_)) return true;
   if (creation.has_create_request || creation.reply.HasNextRequest()) return false;
   // The create may be queued. A thread that waits for the parent's lock repeats its lookup.
-  const pid_t thread_id = creation.reply.thread->thread_id();
-  const ThreadState state = inspector_.ReadState(thread_id);
-  return state != ThreadState::kUninterruptible && state != ThreadState::kExited &&
-         MayCreateFile(inspector_.ReadSystemCall(thread_id, InodeId{}).value_or(SystemCall()));
+  const ThreadState state = inspector_.ReadState(creation.reply.thread->thread_id());
+  return state == ThreadState::kSleeping || state == ThreadState::kStopped;
+}
+
+Task<> CreateBarrier::EndAbandonedCreations(KernelNode directory) {
+  std::vector<std::shared_ptr<Creation>> creations;
+  for (auto entry = creations_.lower_bound({directory.id, 0});
+       entry != creations_.end() && entry->first.first == directory.id; ++entry) {
+    if (entry->second->is_answered && !entry->second->has_create_request)
+      creations.push_back(entry->second);
+  }
+  for (const std::shared_ptr<Creation>& creation : creations) {
+    const auto blocked = co_await ReadBlockedCall(callers_, creation->reply.thread->thread_id());
+    if (blocked && !MayCreateFile(blocked->call)) creation->deadline = runtime_.GetTime();
+  }
 }
 
 std::vector<std::string> CreateBarrier::ListPendingNames(KernelNode directory, pid_t thread_id) {

@@ -20,7 +20,7 @@ namespace epochfs::fuse {
 class CreateBarrier {
  public:
   CreateBarrier(CallerContext& callers, RenameBarrier& rename_barrier)
-      : runtime_(callers.runtime), inspector_(callers.inspector), rename_barrier_(rename_barrier) {}
+      : callers_(callers), rename_barrier_(rename_barrier) {}
 
   // Call before a lookup's ENOENT. Destroy the results of these two at the reply.
   Task<RenameBarrier::Guard> PrepareNegativeReply(CallingThread& request, KernelNode parent,
@@ -48,11 +48,14 @@ class CreateBarrier {
   RenameBarrier::Guard RecordCreation(CallingThread& request, KernelNode parent, std::string name,
                                       bool has_create_request);
   bool IsPending(Creation& creation);
+  // Ends the creations in `directory` whose threads are blocked in an unrelated call.
+  Task<> EndAbandonedCreations(KernelNode directory);
   // Returns the names that other threads may be creating. Removes the finished creations.
   std::vector<std::string> ListPendingNames(KernelNode directory, pid_t thread_id);
 
-  Runtime& runtime_;
-  CallerInspector& inspector_;
+  CallerContext& callers_;
+  Runtime& runtime_ = callers_.runtime;
+  CallerInspector& inspector_ = callers_.inspector;
   RenameBarrier& rename_barrier_;
   // The keys are the parent's node id and the thread id.
   absl::btree_map<std::pair<uint64_t, pid_t>, std::shared_ptr<Creation>> creations_;

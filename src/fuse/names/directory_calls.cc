@@ -25,10 +25,17 @@ Task<std::filesystem::path> FindPathBelow(CallingThread& request, MountedTree tr
                                           const SystemCall& call) {
   // A link that the kernel has followed back to `directory` may have been removed since.
   if (!IsStatByPath(call) || request.thread().has_found_symlink) co_return {};
-  const std::filesystem::path names = co_await ComputeOnWorker(
-      request.context().path_readers,
-      std::bind_front(ReadPathInMount, std::ref(request.inspector()), request.thread_id(), call,
-                      tree.mount_point.native()));
+  CallerContext& context = request.context();
+  const auto read_path = [call, mount_point = tree.mount_point.native()](CallerInspector& inspector,
+                                                                         pid_t thread_id) {
+    return ReadPathInMount(inspector, thread_id, call, mount_point);
+  };
+  const std::filesystem::path names =
+      (co_await request.InspectMemoryUntil(
+           read_path, context.path_readers,
+           context.runtime.Sleep(CallingThread::kMemoryReadTimeout)))
+          .value_or("");
+  if (names.empty()) co_return {};
   // The request for the result directly follows the lookup of the last name, or the use of a cached
   // entry. Renames since then may have made `directory` an ancestor of `names`.
   if (names.filename() == request.thread().found_directory_name ||

@@ -1,4 +1,5 @@
 #include "client/paths.h"
+#include "fuse/caller/blocked_call.h"
 #include "fuse/caller/call_buffers.h"
 #include "fuse/caller/io_uring_guard.h"
 #include "fuse/names/restarted_create.h"
@@ -192,10 +193,10 @@ Task<Status> ReadIntoPageCache(Request& request, KernelNode node, FileHandle fil
                                size_t size) {
   MountState& mount = request.mount();
   // The kernel turns any error of a page fault into SIGBUS.
-  const auto may_interrupt = [&] {
-    if (mount.page_cache.HasHiddenInode(node.inode())) return true;
-    const auto call = request.inspector().ReadSystemCall(request.thread_id(), node.inode());
-    return call && IsSpliceCall(*call);
+  const auto may_interrupt = [&]() -> Task<bool> {
+    if (mount.page_cache.HasHiddenInode(node.inode())) co_return true;
+    const auto blocked = co_await ReadBlockedCall(mount.callers, request.thread_id());
+    co_return blocked&& IsSpliceCall(blocked->call);
   };
   const auto read_pages = [&] {
     return mount.kernel_sizes.ReadPages(node, file, offset, size, may_interrupt);

@@ -78,13 +78,12 @@ struct MountState {
                                [this](InodeId inode) { return directory_gate.IsContended(inode); },
                                &table_responder};
   // A thread may be blocked on a page of this mount until `session` is destroyed.
-  WorkerPool path_readers{runtime, /*max_thread_count=*/2};
-  WorkerPool buffer_readers{runtime, /*max_thread_count=*/1024};
+  // CallerContext limits each user's share.
+  WorkerPool caller_workers{runtime, /*max_thread_count=*/16'384};
   // A thread may wait for a request to this mount until then.
   WorkerPool path_walkers{runtime, /*max_thread_count=*/16};
   KernelSession session{dispatcher, *this};
-  CallerContext callers{runtime, GetProcInspector(), WorkerReference(&path_readers),
-                        WorkerReference(&buffer_readers)};
+  CallerContext callers{runtime, GetProcInspector(), WorkerReference(&caller_workers)};
   CredentialCache credential_cache{callers.inspector};
   ReportedAttributes reported_attributes{&reply_table};
   KernelAcls kernel_acls{session, reply_table};

@@ -50,6 +50,7 @@ class Request final : public CallingThread {
   template <typename Function, typename... Arguments>
   bool Reply(Function function, Arguments... arguments) {
     if (handle_ == nullptr) return false;
+    RevokeStore();
     UpdateTableCaller(mount_, thread(), caller_);
     if (threaded_reply_data_ && !needs_immediate_reply() && mount_.session.ShouldThreadReplies())
       mount_.session.AllowThreadedNextReply(*std::move(threaded_reply_data_));

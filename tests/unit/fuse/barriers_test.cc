@@ -206,6 +206,14 @@ TEST_F(CreateBarrierTest, WalkToTheNewNameWaitsFromTheLookupUntilTheCreateIsAppl
   EXPECT_TRUE(is_walk_answered_);
 }
 
+TEST_F(CreateBarrierTest, WalkDoesNotWaitForAThreadThatIsInExecAfterItsLookup) {
+  StartNegativeLookup(O_CREAT);
+  GetThread(kChanger) = {.call = {.number = SYS_execve}, .is_in_exec = true};
+  SetOpenCall(kWalker, "directory/new", O_RDONLY);
+  StartGetattr();
+  EXPECT_TRUE(is_walk_answered_);
+}
+
 TEST_F(CreateBarrierTest, WalkToAnotherNameDoesNotWait) {
   const RenameBarrier::Guard create = BeginCreate();
   SetOpenCall(kWalker, "directory/other", O_RDONLY);

@@ -79,7 +79,7 @@ class DirectoryTimeoutsTest : public CallerTest {
   ReplyTable table_;
   // A lease is a time of the client's clock, and each simulated process has its own.
   CallerContext client_callers_{cluster_.GetClientProcess(client_), inspector_,
-                                WorkerReference(&workers_), WorkerReference(&workers_)};
+                                WorkerReference(&workers_)};
   DirectoryTimeouts timeouts_{client_callers_, client_, table_, [] {}};
   RenameBarrier barrier_{callers_, [] { return false; }, [](KernelNode) {}};
   bool is_walk_answered_ = false;

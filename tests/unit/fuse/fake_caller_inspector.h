@@ -16,6 +16,20 @@
 
 namespace epochfs::fuse {
 
+// Runs each function after `delay`, which stands for a page fault.
+struct FakeWorkers {
+  Task<> RunOnWorker(std::move_only_function<void()> function) const {
+    co_await runtime.Sleep(delay);
+    is_running = true;
+    function();
+    is_running = false;
+  }
+
+  static inline bool is_running = false;
+  Runtime& runtime;
+  Duration delay{};
+};
+
 // The memory of every thread is that of the test.
 class FakeCallerInspector final : public CallerInspector {
  public:
@@ -29,6 +43,8 @@ class FakeCallerInspector final : public CallerInspector {
     std::map<int, uint64_t> file_positions;  // By descriptor, for any inode.
     std::optional<IoUringQueues> queues = IoUringQueues();
     const void* unreadable_address = nullptr;
+    const void* stalled_address = nullptr;  // Reading it would block the reader.
+    bool is_in_exec = false;  // Reading its call or wait channel would block the reader.
   };
 
   explicit FakeCallerInspector(Runtime& runtime) : runtime_(runtime) {}
@@ -39,14 +55,16 @@ class FakeCallerInspector final : public CallerInspector {
   pid_t ReadProcessId(pid_t thread_id) override { return threads_[thread_id].process_id; }
   Credentials ReadGroupsAndIdMaps(pid_t /*thread_id*/) override { return {}; }
   ThreadState ReadState(pid_t thread_id) override { return threads_[thread_id].state; }
-  bool IsBlockedOnPage(pid_t thread_id) override { return threads_[thread_id].is_blocked_on_page; }
+  bool IsBlockedOnPage(pid_t thread_id) override {
+    return LockThread(thread_id).is_blocked_on_page;
+  }
   Duration ReadCpuTime(pid_t thread_id) override { return threads_[thread_id].cpu_time; }
   bool HasFatalSignalPending(pid_t /*thread_id*/) override { return false; }
   std::optional<uint64_t> ReadFileSizeLimit(pid_t thread_id) override {
     return threads_[thread_id].file_size_limit;
   }
   std::optional<SystemCall> ReadSystemCall(pid_t thread_id, InodeId /*inode*/) override {
-    const Thread& thread = threads_[thread_id];
+    const Thread& thread = LockThread(thread_id);
     return thread.state == ThreadState::kRunning ? std::nullopt : std::optional(thread.call);
   }
   std::vector<int> ListDescriptors(pid_t thread_id) override {
@@ -68,6 +86,8 @@ class FakeCallerInspector final : public CallerInspector {
       const size_t readable_size = unreadable - std::bit_cast<uintptr_t>(buffer.iov_base);
       const size_t length = std::min({buffer.iov_len, target.iov_len - size, readable_size});
       if (buffer.iov_base == nullptr) break;
+      EXPECT_LE(length, std::bit_cast<uintptr_t>(threads_[thread_id].stalled_address) -
+                            std::bit_cast<uintptr_t>(buffer.iov_base));
       // A read may span several allocations, for which AddressSanitizer would reject memcpy.
       const iovec source{buffer.iov_base, length};
       const iovec destination{static_cast<char*>(target.iov_base) + size, length};
@@ -82,6 +102,12 @@ class FakeCallerInspector final : public CallerInspector {
   }
 
  private:
+  const Thread& LockThread(pid_t thread_id) {
+    EXPECT_TRUE(FakeWorkers::is_running || !threads_[thread_id].is_in_exec)
+        << "the event loop waits for the execve of thread_id=" << thread_id;
+    return threads_[thread_id];
+  }
+
   Runtime& runtime_;
   std::map<pid_t, Thread> threads_;
 };
@@ -95,17 +121,6 @@ class FakeRequest final : public CallingThread {
   const Credentials& caller() const override { return Credentials::default_instance(); }
 
   bool is_killed = false;
-};
-
-// Runs each function after `delay`, which stands for a page fault.
-struct FakeWorkers {
-  Task<> RunOnWorker(std::move_only_function<void()> function) const {
-    co_await runtime.Sleep(delay);
-    function();
-  }
-
-  Runtime& runtime;
-  Duration delay{};
 };
 
 class CallerTest : public testing::Test {
@@ -123,8 +138,7 @@ class CallerTest : public testing::Test {
   Simulator simulator_;
   FakeCallerInspector inspector_{simulator_.driver()};
   FakeWorkers workers_{simulator_.driver()};
-  CallerContext callers_{simulator_.driver(), inspector_, WorkerReference(&workers_),
-                         WorkerReference(&workers_)};
+  CallerContext callers_{simulator_.driver(), inspector_, WorkerReference(&workers_)};
 
  private:
   std::list<std::string> paths_;

@@ -73,8 +73,8 @@ class FakeInode final : InodeChannel {
 
   Task<Status> ReadPage(bool may_interrupt) {
     const uint64_t request_version = version_;
-    const Result<BytesList> data =
-        co_await sizes_.ReadPages(node_, file_, 0, getpagesize(), [=] { return may_interrupt; });
+    const Result<BytesList> data = co_await sizes_.ReadPages(
+        node_, file_, 0, getpagesize(), [=]() -> Task<bool> { co_return may_interrupt; });
     failed_read_count_ += data ? 0 : 1;
     CO_RETURN_IF_ERROR(data);
     sizes_.RecordPadding(node_, GetTotalSize(*data));

@@ -139,6 +139,18 @@ TEST_F(KernelSizesTest, PageFaultBesideAZeroingThreadSucceedsAndLeavesNoZeros) {
   });
 }
 
+TEST_F(KernelSizesTest, ThreadThatIsInExecAfterItsStatBlocksNoRead) {
+  simulator_.Run([&]() -> Task<> {
+    co_await TruncateBesideStat(/*delay=*/0s);
+    co_await tasks_.Join();
+    GetThread(kThread) = {.state = ThreadState::kUninterruptible, .is_in_exec = true};
+    co_await CommitAppend("XYZWV");
+    co_await RaiseSize(7);
+    CO_ASSERT_OK(co_await inode_.RunSplice());
+    EXPECT_EQ(inode_.failed_read_count(), 0);
+  });
+}
+
 class LaterCallTest : public KernelSizesTest, public testing::WithParamInterface<uint64_t> {};
 INSTANTIATE_TEST_SUITE_P(Calls, LaterCallTest, testing::Values(SYS_sendfile, SYS_mmap));
 
