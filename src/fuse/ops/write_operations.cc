@@ -9,8 +9,11 @@ namespace {
 constexpr size_t kMaxCopySize = 16 * kMiB;
 // A smaller clone could keep a far larger segment, and a copy of this size is as fast.
 constexpr size_t kMinCloneSize = 1 * kMiB;
+// The count in a reply has 32 bits. Before 6.17, Linux does not limit the request's length.
+constexpr size_t kMaxCloneSize = 4 * kGiB - 4 * kKiB;
 
 void ReplyWithWrittenSize(Request& request, KernelNode node, uint64_t offset, size_t size) {
+  CHECK(std::in_range<uint32_t>(size), "size={}", size);
   if (request.Reply(fuse_reply_write, size) && size > 0) {
     request.mount().kernel_sizes.RecordWrite(node, offset + size);
   }
@@ -105,6 +108,7 @@ Task<Status> CopyFileRange(Request& request, KernelNode source_node, uint64_t so
                            fuse_file_info* source_info, KernelNode target_node,
                            uint64_t target_offset, fuse_file_info* target_info, size_t size,
                            int /*flags*/) {
+  size = std::min(size, kMaxCloneSize);
   const FilePosition source{FileHandle{source_info->fh}, source_offset};
   const FilePosition target{FileHandle{target_info->fh}, target_offset};
   request.mount().kernel_sizes.RecordLockAcquisition(target_node);

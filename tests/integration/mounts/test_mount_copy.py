@@ -7,6 +7,7 @@ import subprocess
 import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 import pytest
 
@@ -66,3 +67,18 @@ def test_copy_is_written_once_if_its_target_is_mapped_meanwhile(
     assert (cluster.mount() / "target").read_bytes() == content
     metrics = fetch_url(f"http://{address}/metrics")
     assert f"epochfs_client_written_bytes_total {2 * COPY_SIZE}\n" in metrics
+
+
+def test_count_of_a_large_clone_fits_the_reply(cluster: Cluster, tmp_path: Path) -> None:
+    size, content = 1 << 32, os.urandom(2 << 20)
+    library_path = tmp_path / "unlimited_copy_length.so"
+    source_path = Path(__file__).with_name("unlimited_copy_length.c")
+    subprocess.run(["clang-19", "-shared", "-fPIC", "-o", library_path, source_path], check=True)
+    mount = cluster.mount(environment={"LD_PRELOAD": str(library_path), "COPY_LENGTH": str(size)})
+    with open(mount / "source", "wb") as source:
+        for offset in 0, size - len(content):
+            os.pwrite(source.fileno(), content, offset)
+    with open(mount / "source", "rb") as source, open(mount / "target", "w+b") as target:
+        counts = list(iter(lambda: os.copy_file_range(source.fileno(), target.fileno(), size), 0))
+        assert sum(counts) == size and counts[0] > size // 2
+        assert os.pread(target.fileno(), len(content) + 1, size - len(content)) == content
