@@ -95,7 +95,7 @@ Task<Status> SetFileLock(InstanceSupervisor& supervisor, FileHandle handle, pb::
       CO_RETURN_IF_ERROR(supervisor.FindFile(handle));
       co_return {};
     }
-    if (lock.begin() == 0 && lock.end() >= INT64_MAX) {
+    if (lock.begin() == 0 && lock.end() > INT64_MAX) {
       owner->handle = {};
       lock.set_end(UINT64_MAX);  // No range beyond the largest offset may outlast the owner.
     }

@@ -183,3 +183,14 @@ def test_flock_ends_with_a_close_during_readahead(mounted_directories: Directori
                     mapping.madvise(mmap.MADV_WILLNEED)
             fcntl.flock(successor, fcntl.LOCK_EX | fcntl.LOCK_NB)
         (second / name).unlink()
+
+
+def test_unlock_before_the_last_byte_keeps_that_byte(mounted_directories: Directories) -> None:
+    max_offset = (1 << 63) - 1
+    holder, other = map(open_lock_file, mounted_directories)
+    with holder, other:
+        fcntl.lockf(holder, fcntl.LOCK_EX)
+        fcntl.lockf(holder, fcntl.LOCK_UN, max_offset, 0)
+        fcntl.lockf(other, fcntl.LOCK_EX | fcntl.LOCK_NB, max_offset, 0)
+        with pytest.raises(BlockingIOError):
+            fcntl.lockf(other, fcntl.LOCK_EX | fcntl.LOCK_NB, 1, max_offset)
