@@ -172,7 +172,7 @@ Task<Status> CreateFile(Request& request, KernelNode parent, std::string name, m
 Task<> CloseFile(MountState& mount, KernelNode node, FileHandle file, int flags) {
   // The kernel keeps a file open only until a request's answer, but its handler may still use it.
   if (auto& abandoned = mount.abandoned_requests; abandoned.Contains(ToInteger(file))) {
-    mount.client.ReleaseLocks(file);  // The next open can get the same lock owner id.
+    mount.client.ReleaseLocks(file);  // They must not outlive the killed caller.
     co_await abandoned.WaitForEnd(ToInteger(file), ToInteger(file));
   }
   if (mount.page_cache.has_watched_pages()) co_await mount.page_cache.PrepareClose(file);
@@ -183,6 +183,7 @@ Task<> CloseFile(MountState& mount, KernelNode node, FileHandle file, int flags)
 Task<Status> ReleaseFile(Request& request, KernelNode node, fuse_file_info* file_info) {
   MountState& mount = request.mount();
   const FileHandle file{file_info->fh};
+  mount.lock_owners.RecordRelease(file);
   mount.page_cache.RecordVisibleRelease(file, [&mount, node, file, flags = file_info->flags] {
     mount.requests.Spawn(CloseFile(mount, node, file, flags));
   });

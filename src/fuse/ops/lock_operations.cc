@@ -9,8 +9,8 @@
 namespace epochfs::fuse {
 namespace {
 
-pb::FileLock ToFileLock(const struct flock& range, uint64_t owner) {
-  pb::FileLock lock = MakeWholeFileLock(pb::FileLock::UNLOCK, owner, /*is_flock=*/false);
+pb::FileLock ToFileLock(const struct flock& range) {
+  pb::FileLock lock = MakeWholeFileLock(pb::FileLock::UNLOCK, /*owner=*/0, /*is_flock=*/false);
   if (range.l_type == F_RDLCK) lock.set_type(pb::FileLock::SHARED);
   if (range.l_type == F_WRLCK) lock.set_type(pb::FileLock::EXCLUSIVE);
   lock.set_begin(range.l_start);
@@ -19,10 +19,31 @@ pb::FileLock ToFileLock(const struct flock& range, uint64_t owner) {
   return lock;
 }
 
+std::unexpected<Error> MakeKilledCallerError() {
+  return MakeError(ErrorCode::kInterrupted, "the caller of the lock request was killed");
+}
+
 // It fails only after an eviction, which has ended the locks.
 Task<> RemoveLocks(Client& client, FileHandle file, uint64_t owner, bool is_flock) {
   std::ignore =
       co_await client.SetLock(file, MakeWholeFileLock(pb::FileLock::UNLOCK, owner, is_flock));
+}
+
+// The kernel's id is pinned only until the answer, so this fails for a killed caller.
+Task<Result<LockOwners::OwnerPointer>> FindOwner(Request& request, uint64_t kernel_id,
+                                                 FileHandle file) {
+  MountState& mount = request.mount();
+  bool is_description = false;
+  if (mount.lock_owners.IsKeptByOtherFiles(kernel_id, file)) {
+    const SystemCall call = co_await ReadSystemCallOrUnknown(request, InodeId{});
+    const auto command = static_cast<int>(call.arguments[1]);
+    is_description = call.number == SYS_fcntl &&
+                     (command == F_OFD_GETLK || command == F_OFD_SETLK || command == F_OFD_SETLKW);
+    // The kernel has queued the release of a description before it has reused that id.
+    if (!call.has_number()) co_await mount.dispatcher.WaitForQueuedReleases();
+  }
+  if (request.is_answered()) co_return MakeKilledCallerError();
+  co_return mount.lock_owners.RecordRequest(kernel_id, file, is_description);
 }
 
 // Linux detects deadlocks only among the locks of processes. A FUSE request does not distinguish
@@ -62,13 +83,16 @@ Task<Status> SetLock(Request& request, InodeId inode, FileHandle file, pb::FileL
       co_await RemoveLocks(request.client(), file, lock.owner(), /*is_flock=*/true);
     CO_RETURN_IF_ERROR(co_await WaitForLockOrInterrupt(request, file, lock));
   }
-  co_return MakeError(ErrorCode::kInterrupted, "the caller of the lock request was killed");
+  co_return MakeKilledCallerError();
 }
 
 Task<Status> SetRangeLock(Request& request, fuse_ino_t inode, fuse_file_info* file_info,
                           struct flock* range, int should_wait) {
-  return SetLock(request, InodeId{inode}, FileHandle{file_info->fh},
-                 ToFileLock(*range, file_info->lock_owner), should_wait != 0);
+  const FileHandle file{file_info->fh};
+  pb::FileLock lock = ToFileLock(*range);
+  CO_ASSIGN_OR_RETURN(const auto owner, co_await FindOwner(request, file_info->lock_owner, file));
+  lock.set_owner(owner->id);
+  co_return co_await SetLock(request, InodeId{inode}, file, lock, should_wait != 0);
 }
 
 Task<Status> SetFlockLock(Request& request, fuse_ino_t inode, fuse_file_info* file_info,
@@ -84,9 +108,12 @@ Task<Status> SetFlockLock(Request& request, fuse_ino_t inode, fuse_file_info* fi
 
 Task<Status> TestRangeLock(Request& request, fuse_ino_t /*inode*/, fuse_file_info* file_info,
                            struct flock* range) {
-  const pb::FileLock lock = ToFileLock(*range, file_info->lock_owner);
+  const FileHandle file{file_info->fh};
+  pb::FileLock lock = ToFileLock(*range);
+  CO_ASSIGN_OR_RETURN(const auto owner, co_await FindOwner(request, file_info->lock_owner, file));
+  lock.set_owner(owner->id);
   CO_ASSIGN_OR_RETURN(const std::optional<pb::FileLock> conflict,
-                      co_await request.client().TestLock(FileHandle{file_info->fh}, lock));
+                      co_await request.client().TestLock(file, lock));
   struct flock result{};
   result.l_type = F_UNLCK;
   if (conflict) {
@@ -103,10 +130,23 @@ Task<Status> TestRangeLock(Request& request, fuse_ino_t /*inode*/, fuse_file_inf
 // removes flock and F_OFD_SETLK locks.
 Task<Status> FlushFile(Request& request, fuse_ino_t /*inode*/, fuse_file_info* file_info) {
   const FileHandle file{file_info->fh};
-  const uint64_t owner = file_info->lock_owner;
+  const uint64_t kernel_id = file_info->lock_owner;
+  MountState& mount = request.mount();
   request.AllowThreadedReply();
-  const Status status = co_await request.mount().page_cache.SyncFile(file);
-  co_await RemoveLocks(request.client(), file, owner, /*is_flock=*/false);
+  // A killed caller's unlock is queued before its exit, and waits in the client for the writeback.
+  PendingOperations::Guard writeback;
+  request.SetAbandonmentHandler([&] {
+    if (const auto owner = mount.lock_owners.RecordFlush(kernel_id, file)) {
+      writeback = mount.client.RecordAbandonedMutation();
+      mount.requests.Spawn(RemoveLocks(mount.client, file, owner->id, /*is_flock=*/false));
+    }
+    return true;
+  });
+  const Status status = co_await mount.page_cache.SyncFile(file);
+  request.SetAbandonmentHandler(nullptr);
+  if (request.is_answered()) co_return status;
+  if (const auto owner = mount.lock_owners.RecordFlush(kernel_id, file))
+    co_await RemoveLocks(mount.client, file, owner->id, /*is_flock=*/false);
   co_return status;
 }
 

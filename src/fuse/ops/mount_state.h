@@ -16,6 +16,7 @@
 #include "fuse/caller/io_uring_tracker.h"
 #include "fuse/caller/split_reads.h"
 #include "fuse/caller/split_writes.h"
+#include "fuse/locks/lock_owners.h"
 #include "fuse/names/create_barrier.h"
 #include "fuse/names/directory_gate.h"
 #include "fuse/names/directory_mover.h"
@@ -90,6 +91,7 @@ struct MountState {
   DirectoryNodes directory_nodes{&reply_table};
   FileNodes file_nodes;
   SnapshotNodes snapshot_nodes;
+  LockOwners lock_owners;
   // They remove outdated entries, so that the kernel forgets their nodes.
   BlockingCalls entry_invalidations{runtime, /*max_thread_count=*/2};
   RenameBarrier rename_barrier{callers, [this] { return session.HasQueuedRequests(); },
