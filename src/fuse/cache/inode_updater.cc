@@ -8,6 +8,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <thread>
 
 #include "fuse/caller/caller_inspector.h"
 #include "fuse/caller/process_mappings.h"
@@ -187,13 +188,22 @@ Task<> InodeUpdater::Stop() {
 
 // Unlike a path in the mount, this and VisitFilesOfThread need no lock of a directory.
 FileDescriptor InodeUpdater::OpenNode(KernelNode node) const {
-  const FileDescriptor root(open(mount_point_.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
-  const Result<FileIdentity> identity = ReadFileIdentity(GetDescriptorPath(root));
-  if (!identity || identity->device != device_) return {};
   const NodeHandle handle{
       .words = {static_cast<uint32_t>(node.id >> 32), static_cast<uint32_t>(node.id), 0}};
-  return FileDescriptor(
-      static_cast<int>(syscall(SYS_open_by_handle_at, root.get(), &handle, O_PATH | O_CLOEXEC)));
+  const auto try_open = [&]() -> FileDescriptor {
+    const FileDescriptor root(open(mount_point_.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+    if (!root.is_valid()) return {};
+    const Result<FileIdentity> identity = ReadFileIdentity(GetDescriptorPath(root));
+    if (!identity || identity->device != device_) return {};
+    return FileDescriptor(
+        static_cast<int>(syscall(SYS_open_by_handle_at, root.get(), &handle, O_PATH | O_CLOEXEC)));
+  };
+  while (true) {
+    errno = 0;
+    FileDescriptor file = try_open();
+    if (file.is_valid() || errno != EMFILE || calls_.is_stopped()) return file;
+    std::this_thread::sleep_for(kMaxPollInterval);
+  }
 }
 
 void InodeUpdater::RunJob(Job& job, const Target& target) const {

@@ -12,6 +12,7 @@
 #include <set>
 
 #include "base/file_descriptor.h"
+#include "fuse/caller/descriptor_limit.h"
 
 namespace epochfs::fuse {
 namespace {
@@ -19,12 +20,14 @@ namespace {
 using MountPoints = std::set<std::string, std::less<>>;
 
 MountPoints ReadMountPoints(pid_t thread_id) {
-  const std::unique_ptr<FILE, int (*)(FILE*)> file(
-      setmntent(fmt::format("/proc/{}/mounts", thread_id).c_str(), "r"), endmntent);
   MountPoints mount_points;
-  std::array<char, size_t{8} * PATH_MAX> line;  // An escaped byte has four characters.
-  for (mntent entry{}; file && getmntent_r(file.get(), &entry, line.data(), line.size());)
-    mount_points.emplace(entry.mnt_dir);
+  RunWithFreeDescriptors([&] {
+    const std::unique_ptr<FILE, int (*)(FILE*)> file(
+        setmntent(fmt::format("/proc/{}/mounts", thread_id).c_str(), "r"), endmntent);
+    std::array<char, size_t{8} * PATH_MAX> line;  // An escaped byte has four characters.
+    for (mntent entry{}; file && getmntent_r(file.get(), &entry, line.data(), line.size());)
+      mount_points.emplace(entry.mnt_dir);
+  });
   return mount_points;
 }
 

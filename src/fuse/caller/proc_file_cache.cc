@@ -3,6 +3,8 @@
 #include <fcntl.h>
 #include <unistd.h>
 
+#include "fuse/caller/descriptor_limit.h"
+
 namespace epochfs::fuse {
 
 std::string_view ProcFileCache::ReadPrefix(Key key, Buffer& buffer) {
@@ -15,10 +17,15 @@ std::string_view ProcFileCache::ReadPrefix(Key key, Buffer& buffer) {
   if (size < 0) {  // A file stays bound to its thread when another one reuses the id.
     const std::string path = fmt::format(fmt::runtime(path_format_), key.thread_id, key.descriptor);
     file = std::make_shared<FileDescriptor>(open(path.c_str(), O_RDONLY | O_CLOEXEC));
-    if (!file->is_valid()) return {};
+    if (!file->is_valid()) {
+      if (errno != EMFILE) return {};
+      return {buffer.data(), ReadProcFile(path).value_or("").copy(buffer.data(), buffer.size())};
+    }
     size = read_file();
-    lock.lock();
-    files_.Store(map_key, file);
+    if (MayCacheDescriptor(*file)) {
+      lock.lock();
+      files_.Store(map_key, file);
+    }
   }
   return size < 0 ? std::string_view() : std::string_view(buffer.data(), size);
 }

@@ -10,7 +10,7 @@
 #include <sys/sysmacros.h>
 #include <unistd.h>
 
-#include "base/text_file.h"
+#include "fuse/caller/descriptor_limit.h"
 
 namespace epochfs::fuse {
 namespace {
@@ -27,7 +27,7 @@ std::vector<pid_t> ListIds(const std::string& directory) {
 }  // namespace
 
 Result<std::vector<SharedMapping>> ReadSharedMappings(pid_t thread_id) {
-  ASSIGN_OR_RETURN(const std::string text, ReadTextFile(fmt::format("/proc/{}/maps", thread_id)));
+  ASSIGN_OR_RETURN(const std::string text, ReadProcFile(fmt::format("/proc/{}/maps", thread_id)));
   std::vector<SharedMapping> mappings;
   for (const absl::string_view line : absl::StrSplit(text, '\n')) {
     // START-END PERMISSIONS OFFSET MAJOR:MINOR INODE PATH. The permissions end with 's' or 'p'.
@@ -91,11 +91,14 @@ Result<FileIdentity> ReadFileIdentity(const std::string& path) {
 
 std::vector<std::filesystem::path> ListProcEntries(const std::string& directory) {
   std::vector<std::filesystem::path> paths;
-  std::error_code error;
-  for (std::filesystem::directory_iterator entry(directory, error);
-       !error && entry != std::filesystem::directory_iterator(); entry.increment(error)) {
-    paths.push_back(entry->path());
-  }
+  RunWithFreeDescriptors([&] {
+    paths.clear();
+    std::error_code error;
+    for (std::filesystem::directory_iterator entry(directory, error);
+         !error && entry != std::filesystem::directory_iterator(); entry.increment(error)) {
+      paths.push_back(entry->path());
+    }
+  });
   return paths;
 }
 

@@ -6,7 +6,7 @@
 #include <sys/sysmacros.h>
 #include <unistd.h>
 
-#include "base/text_file.h"
+#include "fuse/caller/descriptor_limit.h"
 #include "fuse/caller/process_mappings.h"
 
 namespace epochfs::fuse {
@@ -25,7 +25,7 @@ std::vector<std::string> ListLinkDirectories(pid_t process_id, dev_t device) {
     directories.push_back(fmt::format("/proc/{}/fd", thread_id));
   }
   // A mapping keeps the locks of its open file description.
-  const Result<std::string> maps = ReadTextFile(fmt::format("/proc/{}/maps", process_id));
+  const Result<std::string> maps = ReadProcFile(fmt::format("/proc/{}/maps", process_id));
   if (!maps || maps->contains(fmt::format(" {:02x}:{:02x} ", major(device), minor(device))))
     directories.push_back(fmt::format("/proc/{}/map_files", process_id));
   return directories;

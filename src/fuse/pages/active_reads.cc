@@ -7,9 +7,9 @@
 #include <bit>
 #include <thread>
 
-#include "base/text_file.h"
 #include "fuse/caller/call_buffers.h"
 #include "fuse/caller/caller_inspector.h"
+#include "fuse/caller/descriptor_limit.h"
 #include "fuse/caller/process_mappings.h"
 
 namespace epochfs::fuse {
@@ -49,7 +49,7 @@ bool MayPinBuffer(pid_t thread_id, int descriptor, std::optional<dev_t> ignored_
   if (S_ISREG(file->mode) && major(file->device) == 0) return true;  // Includes FUSE.
   constexpr std::string_view kField = "\nflags:";
   const std::string info =
-      ReadTextFile(fmt::format("/proc/{}/fdinfo/{}", thread_id, descriptor)).value_or("");
+      ReadProcFile(fmt::format("/proc/{}/fdinfo/{}", thread_id, descriptor)).value_or("");
   const size_t offset = info.find(kField);
   return offset != std::string::npos &&
          (std::strtoul(&info[offset + kField.size()], nullptr, 8) & O_DIRECT) != 0;

@@ -5,7 +5,7 @@
 #include <sys/mount.h>
 #include <unistd.h>
 
-#include "base/text_file.h"
+#include "fuse/caller/descriptor_limit.h"
 #include "fuse/pages/cached_pages.h"
 #include "protocol/limits.h"
 
@@ -16,6 +16,7 @@ constexpr size_t kMaxUnusedInodeCount = 1024;
 constexpr int kMaxLoweringAttemptCount = 100;
 constexpr double kAttributeTimeoutS = 1e9;
 constexpr Duration kWorkerCheckInterval = 20ms;
+constexpr Duration kOpenRetryInterval = 20ms;
 // For the case that abandoned workers fill the pool.
 constexpr Duration kReferenceTimeout = 2s;
 
@@ -77,7 +78,7 @@ void LowerSize(const KernelSession& session, KernelNode node, int descriptor, ui
 
 bool IsWaitingForPage(pid_t thread_id) {
   const std::string function =
-      ReadTextFile(fmt::format("/proc/self/task/{}/wchan", thread_id)).value_or("");
+      ReadProcFile(fmt::format("/proc/self/task/{}/wchan", thread_id)).value_or("");
   return function.starts_with("folio_") || function.starts_with("fuse_");
 }
 
@@ -96,7 +97,8 @@ class HiddenConnection::Inode final : public HiddenInode {
   Task<Result<std::shared_ptr<void>>> LimitSize() override {
     Semaphore::Permit permit = co_await limit_mutex_.Acquire();
     MarkAsUsed();
-    CO_ASSIGN_OR_RETURN(const auto file, co_await connection_.OpenInode(node_id(), kEndOfFileFlag));
+    CO_ASSIGN_OR_RETURN(const auto file, co_await connection_.OpenInode(connection_.calls_,
+                                                                        node_id(), kEndOfFileFlag));
     const KernelSession& session = connection_.session_;
     co_await connection_.calls_.RunCall([&session, file, node = node_id()] {
       LowerSize(session, node, file->get(), GetSmallFileLimit());
@@ -122,59 +124,98 @@ class HiddenConnection::Inode final : public HiddenInode {
   }
 
   Task<Status> OpenDescriptor() override {
-    const Semaphore::Permit permit = co_await open_mutex_.Acquire();
-    if (!file_) {
-      CO_ASSIGN_OR_RETURN(file_, co_await connection_.OpenInode(node_id()));
-      posix_fadvise(file_->get(), 0, 0, POSIX_FADV_RANDOM);
-    }
+    is_descriptor_enabled_ = true;
+    const auto has_budget = [&] {
+      return MayCacheDescriptor(FileDescriptor(fcntl(connection_.root_.get(), F_DUPFD_CLOEXEC, 0)));
+    };
+    if (cached_file_ || !has_budget()) co_return {};
+    CO_ASSIGN_OR_RETURN(const FilePointer file, co_await ShareDescriptor(connection_.calls_));
+    if (is_descriptor_enabled_ && MayCacheDescriptor(*file)) cached_file_ = file;
     co_return {};
   }
-  void CloseDescriptor() override { file_.reset(); }
+  void CloseDescriptor() override {
+    is_descriptor_enabled_ = false;
+    cached_file_.reset();
+  }
   bool MayBeCached(PageRange range) const override {
-    return file_ && MayHaveAllPages(file_->get(), range);
+    const FilePointer file = shared_file_.lock();
+    return is_descriptor_enabled_ && (!file || MayHaveAllPages(file->get(), range));
   }
   Task<> StartWriteback(PageSet pages) override {
-    if (!file_) co_return;
-    co_await connection_.calls_.RunCall(
-        [file = file_, pages] { StartPageWriteback(file->get(), pages); });
+    const auto [file, permit] = co_await AcquireDescriptor();
+    if (!file) co_return;
+    co_await connection_.calls_.RunCall([file, pages] { StartPageWriteback(file->get(), pages); });
   }
   // On Linux 6.12, only fdatasync waits for the requests that carry the copies of the pages.
   Task<> WriteBackStores(PageRange range) override {
-    if (!file_) co_return;
+    const auto [file, permit] = co_await AcquireDescriptor();
+    if (!file) co_return;
     if (connection_.writes_back_copies_) {
-      co_await connection_.calls_.RunCall([file = file_] { fdatasync(file->get()); });
-    } else if (MayHaveUnwrittenPages(file_->get(), range)) {
-      co_await connection_.calls_.RunCall(
-          [file = file_, range] { WriteBackPages(file->get(), range); });
+      co_await connection_.calls_.RunCall([file] { fdatasync(file->get()); });
+    } else if (MayHaveUnwrittenPages(file->get(), range)) {
+      co_await connection_.calls_.RunCall([file, range] { WriteBackPages(file->get(), range); });
     }
   }
   // If a page was dropped meanwhile, a new one at its offset can stay locked until the caller goes
   // on. So a worker that waits for a page is abandoned.
   Task<References> ReferencePages(uint64_t offset, size_t length) override {
-    if (!file_) co_return {};
+    if (!is_descriptor_enabled_) co_return {};
     Runtime& runtime = connection_.runtime_;
+    FilePointer file = shared_file_.lock();
+    if (!file) {
+      const auto opened_file = co_await runtime.RunWithTimeout(
+          ShareDescriptor(connection_.reference_calls_), kReferenceTimeout);
+      if (!opened_file || !*opened_file) co_return {};
+      file = **opened_file;
+    }
     const TimePoint deadline = runtime.GetDeadline(kReferenceTimeout);
     const auto references = std::make_shared<References>();
     const auto call = connection_.reference_calls_.StartCall(
-        [=, file = file_] { *references = ReferenceCachedPages(file->get(), offset, length); });
+        [=] { *references = ReferenceCachedPages(file->get(), offset, length); });
     while (!co_await RunUntil(call->ended.Wait(), runtime.Sleep(kWorkerCheckInterval))) {
       if (runtime.GetTime() > deadline) co_return {};
       if (IsWaitingForPage(call->thread_id) && call->thread_id != 0) co_return {};
     }
-    co_return std::move(*references);
+    // PageWatch calls MayBeCached only for referenced pages, so these keep the descriptor open.
+    co_return References{
+        .size = references->size,
+        .read_content = [file, read_content = std::move(references->read_content)] {
+          return read_content();
+        }};
   }
   void StartDiscardOfUnusedPages(PageRange range) override {
-    if (!file_) return;
-    connection_.calls_.StartCall([file = file_, range] { DiscardUnusedPages(file->get(), range); });
+    const FilePointer file = shared_file_.lock();
+    if (!is_descriptor_enabled_ || !file) return;
+    connection_.calls_.StartCall([file, range] { DiscardUnusedPages(file->get(), range); });
   }
 
  private:
+  using FilePointer = std::shared_ptr<FileDescriptor>;
+
+  Task<Result<FilePointer>> ShareDescriptor(BlockingCalls& calls) {
+    if (FilePointer file = shared_file_.lock()) co_return file;
+    CO_ASSIGN_OR_RETURN(FilePointer file, co_await connection_.OpenInode(calls, node_id()));
+    if (FilePointer concurrent_file = shared_file_.lock()) co_return concurrent_file;
+    posix_fadvise(file->get(), 0, 0, POSIX_FADV_RANDOM);
+    shared_file_ = file;
+    co_return file;
+  }
+  // Returns null after CloseDescriptor, and once the connection has ended.
+  Task<std::pair<FilePointer, Semaphore::Permit>> AcquireDescriptor() {
+    if (!is_descriptor_enabled_) co_return {};
+    if (FilePointer file = shared_file_.lock()) co_return {std::move(file), nullptr};
+    Semaphore::Permit permit = co_await connection_.temporary_descriptors_.Acquire();
+    const Result<FilePointer> file = co_await ShareDescriptor(connection_.calls_);
+    co_return {file.value_or(nullptr), std::move(permit)};
+  }
+
   HiddenConnection& connection_;
   const InodeIds ids_;
   bool is_used_ = false;
-  Semaphore open_mutex_{1};
+  bool is_descriptor_enabled_ = false;
   Semaphore limit_mutex_{1};
-  std::shared_ptr<FileDescriptor> file_;
+  std::weak_ptr<FileDescriptor> shared_file_;
+  FilePointer cached_file_;  // Null beyond the budget. Each use then opens the inode again.
 };
 
 Status HiddenConnection::Mount(fuse_lowlevel_ops operations, const KernelFeatures& features) {
@@ -209,7 +250,7 @@ Task<Result<std::shared_ptr<HiddenInode>>> HiddenConnection::CreateHiddenInode()
   }
   const uint64_t node_id = ++last_node_id_;
   // Linux 6.9 refuses O_PATH for a backing file.
-  CO_ASSIGN_OR_RETURN(const auto file, co_await OpenInode(node_id));
+  CO_ASSIGN_OR_RETURN(const auto file, co_await OpenInode(calls_, node_id));
   const Result<int> backing_id = visible_session_.OpenBackingFile(file->get());
   if (backing_id) co_return std::make_shared<Inode>(*this, InodeIds{node_id, *backing_id});
   if (!HasErrorCode(backing_id, ErrorCode::kNotPermitted))
@@ -223,17 +264,22 @@ Task<> HiddenConnection::DropVisiblePages(KernelNode node, PageSet pages) {
   return DropPages(visible_session_, node, std::move(pages));
 }
 
-Task<Result<std::shared_ptr<FileDescriptor>>> HiddenConnection::OpenInode(uint64_t node_id,
+Task<Result<std::shared_ptr<FileDescriptor>>> HiddenConnection::OpenInode(BlockingCalls& calls,
+                                                                          uint64_t node_id,
                                                                           int flags) {
-  const auto file = std::make_shared<FileDescriptor>();
-  const auto error_number = std::make_shared<int>(EIO);
-  co_await calls_.RunCall([=, root = root_.get()] {
-    *file =
-        FileDescriptor(openat(root, std::to_string(node_id).c_str(), O_RDONLY | O_CLOEXEC | flags));
-    *error_number = errno;
-  });
-  if (file->is_valid()) co_return file;
-  co_return MakeSystemError(*error_number, fmt::format("open the hidden node_id={}", node_id));
+  while (true) {
+    const auto file = std::make_shared<FileDescriptor>();
+    const auto error_number = std::make_shared<int>(EIO);
+    co_await calls.RunCall([=, root = root_.get()] {
+      *file = FileDescriptor(
+          openat(root, std::to_string(node_id).c_str(), O_RDONLY | O_CLOEXEC | flags));
+      *error_number = errno;
+    });
+    if (file->is_valid()) co_return file;
+    if (*error_number != EMFILE && *error_number != ENFILE && *error_number != ENOMEM)
+      co_return MakeSystemError(*error_number, fmt::format("open the hidden node_id={}", node_id));
+    co_await runtime_.Sleep(kOpenRetryInterval);
+  }
 }
 
 // A used inode keeps the errors of its writebacks, and a cancelled drop may still run on it.

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "base/file_descriptor.h"
+#include "fuse/caller/descriptor_limit.h"
 #include "fuse/pages/kernel_channel.h"
 #include "fuse/session/blocking_calls.h"
 #include "fuse/session/kernel_probe.h"
@@ -54,7 +55,9 @@ class HiddenConnection final : public KernelChannel {
     int backing_id = 0;
   };
 
-  Task<Result<std::shared_ptr<FileDescriptor>>> OpenInode(uint64_t node_id, int flags = 0);
+  // Waits while no descriptor is free, because its caller may already have created a file.
+  Task<Result<std::shared_ptr<FileDescriptor>>> OpenInode(BlockingCalls& calls, uint64_t node_id,
+                                                          int flags = 0);
   void ReleaseInode(InodeIds ids, bool is_reusable);
   Task<> DropPages(const KernelSession& session, KernelNode node, PageSet pages);
 
@@ -70,6 +73,8 @@ class HiddenConnection final : public KernelChannel {
   uint64_t queued_barrier_count_ = 0;
   uint64_t received_barrier_count_ = 0;
   Condition barrier_received_;
+  // For the writebacks of inodes without a cached descriptor.
+  Semaphore temporary_descriptors_{GetDescriptorLimit() / 32 + 1};
   BlockingCalls calls_{runtime_};
   // Those can all be blocked on writebacks that wait for ReferencePages.
   BlockingCalls reference_calls_{runtime_, /*max_thread_count=*/256};

@@ -46,7 +46,7 @@ class HiddenInode {
   virtual Task<> ReceiveQueuedRequests() = 0;
 
   // The other methods use a descriptor that can neither load nor change a page. They do nothing
-  // without it.
+  // unless they come between these two calls.
   virtual Task<Status> OpenDescriptor() = 0;
   virtual void CloseDescriptor() = 0;
   // Returns false only if the kernel lacks a page in `range`.

@@ -1,15 +1,25 @@
 #include "fuse/pages/mapping_processes.h"
 
+#include <sys/stat.h>
 #include <sys/syscall.h>
 #include <unistd.h>
 
+#include <csignal>
+
 #include "fuse/caller/caller_inspector.h"
+#include "fuse/caller/descriptor_limit.h"
 
 namespace epochfs::fuse {
 namespace {
 
-bool SignalProcess(const FileDescriptor& process, int signal_number) {
-  return syscall(SYS_pidfd_send_signal, process.get(), signal_number, nullptr, 0) == 0;
+// Calls `visit` with a pidfd of the process and with its inode number, unless it has been reaped.
+// Since Linux 6.9, which passthrough needs too, no other process ever gets that number.
+void VisitProcess(pid_t process_id, absl::FunctionRef<void(int, uint64_t)> visit) {
+  RunWithFreeDescriptors([&] {
+    const FileDescriptor process(static_cast<int>(syscall(SYS_pidfd_open, process_id, 0)));
+    if (struct stat attributes{}; process.is_valid() && fstat(process.get(), &attributes) == 0)
+      visit(process.get(), attributes.st_ino);
+  });
 }
 
 }  // namespace
@@ -17,16 +27,16 @@ bool SignalProcess(const FileDescriptor& process, int signal_number) {
 void MappingProcesses::RecordPageRead(FileHandle file, pid_t thread_id) {
   const pid_t process_id = GetProcInspector().ReadProcessId(thread_id);
   if (process_id == 0 || process_id == getpid()) return;  // FillReadBuffer faults pages in.
-  const auto has_exited = [](const auto& entry) {
-    return !SignalProcess(entry.second.descriptor, /*signal_number=*/0);
-  };
-  if (const auto entry = processes_.find(process_id);
-      entry == processes_.end() || has_exited(*entry)) {
-    absl::erase_if(processes_, has_exited);
-    processes_[process_id].descriptor =
-        FileDescriptor(static_cast<int>(syscall(SYS_pidfd_open, process_id, 0)));
-  }
-  processes_[process_id].files.insert(file);
+  VisitProcess(process_id, [&](int /*descriptor*/, uint64_t inode_number) {
+    if (const auto entry = processes_.find(process_id);
+        entry == processes_.end() || entry->second.inode_number != inode_number) {
+      absl::erase_if(processes_, [](const auto& other_entry) {
+        return kill(other_entry.first, /*sig=*/0) != 0 && errno == ESRCH;
+      });
+      processes_[process_id] = {.inode_number = inode_number};
+    }
+    processes_[process_id].files.insert(file);
+  });
 }
 
 void MappingProcesses::RecordClose(FileHandle file) {
@@ -46,7 +56,11 @@ bool MappingProcesses::HasThread(pid_t thread_id) const {
 
 void MappingProcesses::SendSignal(FileHandle file, int signal_number) const {
   for (const auto& [process_id, process] : processes_) {
-    if (process.files.contains(file)) SignalProcess(process.descriptor, signal_number);
+    if (!process.files.contains(file)) continue;
+    VisitProcess(process_id, [&](int descriptor, uint64_t inode_number) {
+      if (inode_number == process.inode_number)
+        syscall(SYS_pidfd_send_signal, descriptor, signal_number, nullptr, 0);
+    });
   }
 }
 

@@ -4,7 +4,6 @@
 #include <absl/container/flat_hash_set.h>
 #include <sys/types.h>
 
-#include "base/file_descriptor.h"
 #include "client/client_types.h"
 
 namespace epochfs::fuse {
@@ -22,7 +21,7 @@ class MappingProcesses {
 
  private:
   struct Process {
-    FileDescriptor descriptor;  // A pidfd, which never refers to a later process with the same id.
+    uint64_t inode_number = 0;  // Of its pidfds, which a later process with its id does not have.
     absl::flat_hash_set<FileHandle> files;
   };
 

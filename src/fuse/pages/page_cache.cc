@@ -9,6 +9,7 @@
 
 #include "fuse/caller/caller_inspector.h"
 #include "fuse/caller/credential_cache.h"
+#include "fuse/caller/descriptor_limit.h"
 #include "fuse/caller/open_flags.h"
 #include "fuse/pages/watched_file.h"
 #include "map/map_follower.h"
@@ -26,15 +27,15 @@ constexpr Duration kMinThreadPollInterval = 10us;
 constexpr Duration kMaxThreadPollInterval = 200ms;
 constexpr uint64_t kMaxMergeSize = kMiB;
 
-// Each record takes a descriptor.
+// Each record takes a descriptor, and can keep one of its hidden inode.
 PageWatch::Limits GetWatchLimits() {
   return {.max_record_size = HiddenInode::kMaxReferenceSize,
-          .max_record_count = std::min<size_t>(sysconf(_SC_OPEN_MAX) / 8, 2048),
+          .max_record_count = std::min<size_t>(GetDescriptorLimit() / 16, 2048),
           .max_loaded_size = 32 * kMiB,
           .max_filled_size = 16 * kMiB,
           .max_unfilled_size = 64 * kMiB,
           .max_reload_count = 64,
-          .max_pinned_record_count = static_cast<size_t>(sysconf(_SC_OPEN_MAX)) / 4};
+          .max_pinned_record_count = GetDescriptorLimit() / 4};
 }
 
 Task<> WaitForEvent(std::shared_ptr<Event> event) { co_await event->Wait(); }

@@ -82,7 +82,7 @@ def source_mount() -> Iterator[Mount]:
 @pytest.fixture(scope="module")
 def target_mount(shared_cluster: Cluster) -> Mount:
     """A mount that watches MAX_RANGE_COUNT ranges of each kind."""
-    return shared_cluster.mount(command_prefix=["prlimit", f"--nofile={8 * MAX_RANGE_COUNT}"])
+    return shared_cluster.mount(command_prefix=["prlimit", f"--nofile={16 * MAX_RANGE_COUNT}"])
 
 
 @pytest.fixture
