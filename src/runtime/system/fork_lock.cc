@@ -1,7 +1,9 @@
 #include "runtime/system/fork_lock.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <pthread.h>
 
+#include <system_error>
 #include <thread>
 
 namespace epochfs {
@@ -42,11 +44,16 @@ void EnableForkLock() {
   RegisterForkHandlers<blocking_call_lock>();
 }
 
-void RunExcludingFork(const std::function<void()>& function) {
+Status RunExcludingFork(const std::function<void()>& function) {
   pthread_rwlock_rdlock(&blocking_call_lock);
-  // The destructors of its thread-local state may take locks too, as the resolver's do.
-  std::thread(function).join();
-  pthread_rwlock_unlock(&blocking_call_lock);
+  const absl::Cleanup unlock = [] { pthread_rwlock_unlock(&blocking_call_lock); };
+  try {
+    // The destructors of its thread-local state may take locks too, as the resolver's do.
+    std::thread(function).join();
+  } catch (const std::system_error& error) {
+    return MakeError(ErrorCode::kUnavailable, "cannot start a thread: {}", error.what());
+  }
+  return {};
 }
 
 ForkLockScope::ForkLockScope(bool should_lock) : was_locked_(SetLocked(should_lock)) {}

@@ -5,6 +5,8 @@
 
 #include <functional>
 
+#include "base/result.h"
+
 namespace epochfs {
 
 // Registers the fork handlers. Call it once, before any thread has a ForkLockScope. Without it,
@@ -26,6 +28,7 @@ class ForkLockScope {
 
 // Runs `function`, which may block for long, while no fork proceeds. A waiting fork delays other
 // such functions, but no thread with a ForkLockScope. The caller must not have one that locks.
-void RunExcludingFork(const std::function<void()>& function);
+// Fails at the limit on threads.
+Status RunExcludingFork(const std::function<void()>& function);
 
 }  // namespace epochfs

@@ -16,7 +16,7 @@ constexpr Duration kRefreshTimeout = 100ms;
 // A child that inherits the lock of glibc's resolver hangs in its first lookup.
 Result<in_addr> LookUpHostExcludingFork(const std::string& host) {
   Result<in_addr> address;
-  RunExcludingFork([&] { address = LookUpHost(host); });
+  RETURN_IF_ERROR(RunExcludingFork([&] { address = LookUpHost(host); }));
   return address;
 }
 

@@ -2,12 +2,16 @@
 
 #include <pthread.h>
 
+#include <system_error>
+
+#include "base/log.h"
 #include "runtime/system/completion.h"
 
 namespace epochfs {
 namespace {
 
 constexpr Duration kPollTimeout = 500us;
+constexpr Duration kThreadRetryDelay = 100ms;
 
 }  // namespace
 
@@ -26,6 +30,26 @@ Task<> WorkerPool::RunOnWorker(std::move_only_function<void()> function) {
   co_await finished.Wait();
 }
 
+// At the limit on threads, the existing ones take the jobs. They may all be blocked, or there may
+// be none, so a timer tries again.
+void WorkerPool::StartThread() {
+  try {
+    threads_.emplace_back([this] { RunJobs(); });
+  } catch (const std::system_error& error) {
+    if (!std::exchange(has_reached_thread_limit_, true))
+      LOG(kWarning, "cannot start a worker thread: {}; raise the limit on tasks", error.what());
+    runtime_.StartTimer(retry_timer_, runtime_.GetDeadline(kThreadRetryDelay), [this] {
+      const std::scoped_lock lock(mutex_);
+      if (NeedsThread()) StartThread();
+    });
+  }
+}
+
+bool WorkerPool::NeedsThread() const {
+  return jobs_.size() > idle_thread_count_ + polling_thread_count_ &&
+         threads_.size() < max_thread_count_;
+}
+
 void WorkerPool::AddJob(std::move_only_function<void()> job) {
   std::unique_lock lock(mutex_);
   jobs_.push_back(std::move(job));
@@ -34,10 +58,7 @@ void WorkerPool::AddJob(std::move_only_function<void()> job) {
     has_polled_job_ = true;
     return;
   }
-  if (jobs_.size() > idle_thread_count_ + polling_thread_count_ &&
-      threads_.size() < max_thread_count_) {
-    threads_.emplace_back([this] { RunJobs(); });
-  }
+  if (NeedsThread() && !retry_timer_.is_armed()) StartThread();
   lock.unlock();
   job_added_.notify_one();
 }

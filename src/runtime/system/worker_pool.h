@@ -28,6 +28,9 @@ class WorkerPool {
 
  private:
   void AddJob(std::move_only_function<void()> job);
+  // Both require mutex_.
+  bool NeedsThread() const;
+  void StartThread();
   void RunJobs();
   void PollForJob(std::unique_lock<std::mutex>& lock);
 
@@ -42,6 +45,8 @@ class WorkerPool {
   size_t polling_thread_count_ = 0;  // At most 1. It takes a job without a notification.
   bool is_stopping_ = false;
   std::condition_variable job_added_;
+  bool has_reached_thread_limit_ = false;
+  Timer retry_timer_;
   std::vector<std::jthread> threads_;
 };
 
