@@ -27,14 +27,16 @@ from stored_cluster import (
     install_stored_state,
 )
 
-RELEASES = ["0.1.0", "7726553", "0.2.0"]
+FEATURE_LEVEL_BY_RELEASE = {"0.1.0": 1, "7726553": 1, "0.2.0": 1, "0.3.0": 2}
+RELEASES = list(FEATURE_LEVEL_BY_RELEASE)
+LEVEL_1_RELEASES = [release for release in RELEASES if FEATURE_LEVEL_BY_RELEASE[release] == 1]
 
 
 @pytest.fixture(scope="module", params=RELEASES)
 def content_directory(
     request: pytest.FixtureRequest, tmp_path_factory: pytest.TempPathFactory
 ) -> Path:
-    directory = tmp_path_factory.mktemp("stored-cluster")
+    directory = tmp_path_factory.mktemp("stored-cluster") / str(request.param)
     with tarfile.open(ARCHIVE_DIRECTORY / f"{request.param}.tar.xz") as archive:
         archive.extractall(directory)
     return directory
@@ -87,6 +89,7 @@ def test_stored_cluster_starts_and_accepts_changes(
         assert database.execute("SELECT count(*) FROM entries").fetchone() == (path_count,)
 
 
+@pytest.mark.parametrize("content_directory", LEVEL_1_RELEASES, indirect=True)
 def test_stored_cluster_is_whole_after_cluster_upgrade(
     cluster: Cluster, content_directory: Path
 ) -> None:
@@ -115,7 +118,8 @@ def test_stored_checkpoints_and_backups_replace_lost_disks(
     cluster.stop_all()
     cluster.start_all()
     check_content(cluster, content_directory, has_rollback=True)
-    assert cluster.get_status()["feature_level"] == 1  # The empty etcd's first map had level 2.
+    # The empty etcd's first map had level 2.
+    assert cluster.get_status()["feature_level"] == FEATURE_LEVEL_BY_RELEASE[content_directory.name]
 
 
 def wait_for_log_message(cluster: Cluster, log_pattern: str, message: str) -> None:
@@ -190,6 +194,7 @@ def test_quota_counts_a_stored_tree(cluster: Cluster) -> None:
     assert_usage_matches_walk(cluster, cluster.mount().path)
 
 
+@pytest.mark.parametrize("content_directory", LEVEL_1_RELEASES, indirect=True)
 def test_upgrade_counts_the_stored_usage_by_user(cluster: Cluster) -> None:
     cluster.start_all()
     for arguments in (["usage"], ["quota", "set", "--user", "0", "--files", "1"]):

@@ -17,7 +17,7 @@ from upgrades.test_stored_formats import RELEASES
 
 @pytest.mark.parametrize(
     ("release", "should_raise_level"),
-    [*((release, False) for release in [*RELEASES, "11556a4"]), (RELEASES[-1], True)],
+    [*((release, False) for release in [*RELEASES, "11556a4"]), ("0.2.0", True)],
 )
 def test_crashed_cluster_opens_whole(
     unstarted_cluster: Cluster, tmp_path: Path, release: str, should_raise_level: bool
