@@ -6,6 +6,7 @@
 
 #include "base/metrics.h"
 #include "rpc/channel.h"
+#include "runtime/descriptor_budget.h"
 #include "runtime/latency_monitor.h"
 
 namespace epochfs {
@@ -61,7 +62,10 @@ class ConnectionPool::Impl {
       if (entry->second->instance_count() < kMaxInstanceCountPerConnection) return entry->second;
       entry->second->Close({ErrorCode::kUnavailable, "the connection reached its instance limit"});
     }
-    if (channels.size() >= kMaxConnectionCountPerLane) RETURN_IF_ERROR(EvictChannel(channels));
+    const size_t max_channel_count =
+        std::min(kMaxConnectionCountPerLane,
+                 DescriptorBudget(runtime_).outgoing_connection_count_per_lane());
+    if (channels.size() >= max_channel_count) RETURN_IF_ERROR(EvictChannel(channels));
     const auto relay = relay_addresses_.find(address);
     auto channel = std::make_unique<Channel>(
         runtime_, keyring_, address, relay != relay_addresses_.end() ? relay->second : Address(),

@@ -13,14 +13,21 @@
 #include "rpc/metrics_method.h"
 #include "rpc/ping_method.h"
 #include "runtime/accept_loop.h"
+#include "runtime/descriptor_budget.h"
 
 namespace epochfs {
 namespace {
 
 constexpr Duration kHandshakeTimeout = 30s;
-// A connection is not read while it exceeds either limit.
+// A connection is not read while it exceeds either limit. The second counts only the responses
+// that kMaxUnsentResponseBytes does not hold back, because unread lease renewals cause an eviction.
 constexpr size_t kMaxPendingRequestBytes = 256 * kMiB;
-constexpr size_t kMaxUnsentResponseBytes = 16 * kMiB;
+constexpr size_t kMaxUnsentUrgentBytes = 16 * kMiB;
+// A connection's queued requests do not start while it exceeds this.
+constexpr size_t kMaxUnsentResponseBytes = 4 * kMiB;
+// One in this many incoming connections is reserved for handshakes, servers and administrators.
+constexpr size_t kReservedConnectionDivisor = 8;
+constexpr Duration kRefusalLogInterval = 1min;
 constexpr Duration kResponsePermitTimeout = 1s;
 // A caller that stops within a payload blocks the others for at most this long.
 constexpr Duration kPayloadPermitTimeout = 1s;
@@ -37,6 +44,9 @@ const Counter kDroppedRequestCount("epochfs_rpc_dropped_requests_total",
 const Counter kRejectedConnectionCount(
     "epochfs_rpc_rejected_connections_total",
     "Connections closed because of a malformed frame or a failed handshake.");
+const Counter kExcessConnectionCount(
+    "epochfs_rpc_excess_connections_total",
+    "Connections with a valid key that were closed because of the limit on descriptors.");
 
 size_t GetChargedSize(const Frame& request) {
   return request.message.size() + request.payload.size() + kHandlerOverheadBytes;
@@ -44,13 +54,21 @@ size_t GetChargedSize(const Frame& request) {
 
 struct PendingRequest : Frame {
   Semaphore::Permit payload_permit;
+  bool is_urgent = false;
 };
 
 // The server's end of one connection. Its handlers share it, because they outlive the connection.
 struct Peer {
   bool IsOverloaded() const {
     return pending_request_bytes > kMaxPendingRequestBytes ||
-           writer.size() > kMaxUnsentResponseBytes;
+           unsent_urgent_bytes > kMaxUnsentUrgentBytes;
+  }
+  bool CanStartRequest() const {
+    return !queued_requests.empty() && writer.size() <= kMaxUnsentResponseBytes;
+  }
+  bool IsIdle() const {
+    return has_sent_request && pending_request_bytes == 0 && writer.size() == 0 &&
+           started_flush_count == finished_flush_count;
   }
   void SendFrame(const FrameHeader& header, std::string_view message = {},
                  const BytesList& payload = {}) {
@@ -71,18 +89,24 @@ struct Peer {
     kDroppedRequestCount.Increment(std::exchange(queued_requests, {}).size());
     for (const auto& [call_id, context] : running_calls) context->is_cancelled = true;
   }
+  void Disconnect() {
+    Close();
+    disconnected.Set();
+  }
 
   KeyIdentity key;
   std::string host;
-  Event key_refused;
+  Event disconnected;  // By this server.
   // By call id, which is the arrival order.
   absl::btree_map<uint64_t, PendingRequest> queued_requests;
   absl::flat_hash_map<uint64_t, CallContext*> running_calls;
   bool is_scheduled = false;  // It is in the server's scheduled_peers_.
   absl::flat_hash_map<InstanceId, bool> has_valid_ticket;
   size_t pending_request_bytes = 0;
+  bool has_sent_request = false;
   bool is_closed = false;
   FrameWriter writer;
+  size_t unsent_urgent_bytes = 0;  // The part of `writer` that answers pings and urgent requests.
   uint64_t started_flush_count = 0;
   uint64_t finished_flush_count = 0;
   Condition output_added;
@@ -103,8 +127,10 @@ class RpcServer::Impl {
   }
 
   Result<Address> Listen(const Address& address) {
-    return StartAcceptLoop(runtime_, runtime_.network(), tasks_, address,
-                           std::bind_front(&Impl::ServeConnection, this));
+    return StartAcceptLoop(
+        runtime_, runtime_.network(), tasks_, address,
+        [this] { return DescriptorBudget(runtime_).incoming_connection_count(); },
+        std::bind_front(&Impl::ServeConnection, this));
   }
 
   void LimitPayloadMemory(uint64_t capacity_bytes, size_t max_exempt_size) {
@@ -118,9 +144,7 @@ class RpcServer::Impl {
 
   void CloseRefusedConnections() {
     for (const auto& [peer_number, peer] : authenticated_peers_) {
-      if (GetKeyState(peer->key) == KeyState::kAccepted) continue;
-      peer->Close();
-      peer->key_refused.Set();
+      if (GetKeyState(peer->key) != KeyState::kAccepted) peer->Disconnect();
     }
   }
 
@@ -142,11 +166,11 @@ class RpcServer::Impl {
         "epochfs_rpc_requests_total", "Requests received.", {"method", std::string(info.name)}};
   };
 
-  Task<> ServeConnection(std::unique_ptr<Connection> connection) {
+  Task<> ServeConnection(std::unique_ptr<Connection> connection, Event& authenticated) {
     kPeerCount.Add(1);
     const absl::Cleanup decrement_count = [] { kPeerCount.Add(-1); };
     const auto peer = std::make_shared<Peer>();
-    const Status status = co_await ServePeer(*connection, peer);
+    const Status status = co_await ServePeer(*connection, peer, authenticated);
     peer->Close();
     peer->writer = FrameWriter();
     if (!status && status.error().code != ErrorCode::kUnavailable) {
@@ -161,7 +185,8 @@ class RpcServer::Impl {
     return key.label.is_shared() ? KeyState::kAccepted : KeyState::kUnknown;
   }
 
-  Task<Status> ServePeer(Connection& connection, const std::shared_ptr<Peer>& peer) {
+  Task<Status> ServePeer(Connection& connection, const std::shared_ptr<Peer>& peer,
+                         Event& authenticated) {
     const auto get_key_state = std::bind_front(&Impl::GetKeyState, this);
     std::optional<Result<AuthenticatedClient>> result = co_await runtime_.RunWithTimeout(
         AuthenticateClient(runtime_, keyring_, get_key_state, connection), kHandshakeTimeout);
@@ -172,19 +197,42 @@ class RpcServer::Impl {
     peer->writer = FrameWriter(std::move(client.ciphers.responses));
     FrameReader reader(connection, std::move(client.ciphers.requests));
     // The key may have been revoked during the handshake.
-    if (GetKeyState(peer->key) != KeyState::kAccepted) co_return {};
+    if (GetKeyState(peer->key) != KeyState::kAccepted || !TryAdmitPeer(*peer)) co_return {};
+    authenticated.Set();
     const uint64_t peer_number = ++last_peer_number_;
     authenticated_peers_[peer_number] = peer.get();
     const absl::Cleanup remove_peer = [&] { authenticated_peers_.erase(peer_number); };
     const auto status =
-        co_await RunUntil(ReceiveRequests(connection, reader, peer), peer->key_refused.Wait());
+        co_await RunUntil(ReceiveRequests(connection, reader, peer), peer->disconnected.Wait());
     co_return status.value_or(Status());
+  }
+
+  // At the limit on connections, `peer` replaces the oldest idle one, whose caller connects again
+  // on demand. Without one, a client or consumer is refused, and retries.
+  bool TryAdmitPeer(const Peer& peer) {
+    const size_t max_count = DescriptorBudget(runtime_).incoming_connection_count();
+    if (authenticated_peers_.size() < max_count - max_count / kReservedConnectionDivisor)
+      return true;
+    for (const auto& [peer_number, other] : authenticated_peers_) {
+      if (other->is_closed || other->key.label.role == Role::kServer || !other->IsIdle()) continue;
+      kExcessConnectionCount.Increment();
+      other->Disconnect();
+      return true;
+    }
+    if (ContainsRole(Role::kServer | Role::kAdmin, peer.key.label.role)) return true;
+    kExcessConnectionCount.Increment();
+    if (runtime_.GetTime() >= next_refusal_log_time_) {
+      next_refusal_log_time_ = runtime_.GetDeadline(kRefusalLogInterval);
+      LOG(kWarning, "refusing clients such as {} at connection_count={}; raise RLIMIT_NOFILE={}",
+          peer.host, authenticated_peers_.size(), runtime_.GetDescriptorLimit());
+    }
+    return false;
   }
 
   Task<Status> ReceiveRequests(Connection& connection, FrameReader& reader,
                                const std::shared_ptr<Peer>& peer) {
     TaskScope scope;
-    scope.Spawn(SendResponses(connection, *peer));
+    scope.Spawn(SendResponses(connection, peer));
     const size_t max_exempt_size =
         peer->key.label.role == Role::kServer ? kMaxFrameSize : max_exempt_payload_size_;
     Semaphore::Permit permit;  // For the payload that is being received.
@@ -205,7 +253,7 @@ class RpcServer::Impl {
       if (!permit && frame.payload.size() > max_exempt_size) {
         CO_ASSIGN_OR_RETURN(permit, co_await ReservePayloadMemory(*peer, frame.payload.size()));
       }
-      if (peer->key_refused.is_set()) break;
+      if (peer->disconnected.is_set()) break;
       CO_RETURN_IF_ERROR(HandleFrame(peer, {std::move(frame), std::exchange(permit, {})}));
     }
     co_return {};
@@ -225,11 +273,14 @@ class RpcServer::Impl {
     }
   }
 
-  Task<> SendResponses(Connection& connection, Peer& peer) {
+  Task<> SendResponses(Connection& connection, const std::shared_ptr<Peer>& shared_peer) {
+    Peer& peer = *shared_peer;
     while (!peer.is_closed) {
       while (peer.writer.size() == 0) co_await peer.output_added.Wait();
       co_await runtime_.WaitForIdle();
       ++peer.started_flush_count;
+      peer.unsent_urgent_bytes = 0;
+      SchedulePeer(shared_peer);  // The dispatcher runs after Flush has emptied the writer.
       peer.is_closed = !co_await peer.writer.Flush(connection);
       ++peer.finished_flush_count;
       peer.load_decreased.NotifyAll();
@@ -247,6 +298,7 @@ class RpcServer::Impl {
       case FrameType::kIdentity:
         return VerifyTicket(*peer, frame.header.instance_id, frame.message.view());
       case FrameType::kPing:
+        peer->unsent_urgent_bytes += sizeof(FrameHeader);
         peer->SendFrame({.type = FrameType::kPing});
         return {};
       default:
@@ -256,9 +308,11 @@ class RpcServer::Impl {
 
   void AcceptRequest(const std::shared_ptr<Peer>& peer, PendingRequest request) {
     peer->pending_request_bytes += GetChargedSize(request);
+    peer->has_sent_request = true;
     const auto method = methods_.find(request.header.method_id);
     if (method != methods_.end()) method->second.request_count.Increment();
     if (method != methods_.end() && method->second.info.priority == Priority::kUrgent) {
+      request.is_urgent = true;
       tasks_.Spawn(HandleRequest(peer, std::move(request)));
       return;
     }
@@ -289,7 +343,7 @@ class RpcServer::Impl {
     std::shared_ptr<Peer> peer = std::move(scheduled_peers_.front());
     scheduled_peers_.pop_front();
     peer->is_scheduled = false;
-    if (peer->queued_requests.empty()) return;
+    if (!peer->CanStartRequest()) return;
     auto request = peer->queued_requests.extract(peer->queued_requests.begin());
     SchedulePeer(peer);
     tasks_.Spawn(HandleRequest(std::move(peer), std::move(request.mapped())));
@@ -349,6 +403,7 @@ class RpcServer::Impl {
     peer->running_calls[header.call_id] = &context;
     const absl::Cleanup end_call = [&] { peer->running_calls.erase(header.call_id); };
     const Result<std::string> response = co_await ExecuteRequest(*peer, request, context);
+    const size_t initial_unsent_size = peer->writer.size();
     if (context.is_cancelled) {
       runtime_.ReachTracePoint("rpc.response_dropped");
     } else if (response) {
@@ -357,6 +412,7 @@ class RpcServer::Impl {
       header.error_code = response.error().code;
       peer->SendFrame(header, response.error().message);
     }
+    if (request.is_urgent) peer->unsent_urgent_bytes += peer->writer.size() - initial_unsent_size;
     peer->pending_request_bytes -= size;
     peer->load_decreased.NotifyAll();
     if (context.response_permit && !context.is_cancelled) co_await WaitForNextFlush(*peer);
@@ -378,7 +434,8 @@ class RpcServer::Impl {
   absl::btree_map<uint64_t, Peer*> authenticated_peers_;
   uint64_t last_peer_number_ = 0;
   absl::node_hash_map<uint16_t, RegisteredMethod> methods_;
-  std::deque<std::shared_ptr<Peer>> scheduled_peers_;  // Includes every peer with queued requests.
+  TimePoint next_refusal_log_time_ = TimePoint::min();
+  std::deque<std::shared_ptr<Peer>> scheduled_peers_;  // Includes each that can start a request.
   Condition peer_scheduled_;
   bool is_overloaded_ = false;
   TaskScope tasks_;

@@ -1,10 +1,13 @@
 #include "rpc/tunnel.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include <algorithm>
 
 #include "base/metrics.h"
 #include "proto/tunnel.pb.h"
 #include "rpc/rpc_client.h"
+#include "runtime/descriptor_budget.h"
 
 namespace epochfs {
 namespace {
@@ -143,12 +146,15 @@ TunnelService::~TunnelService() = default;
 Task<Result<uint64_t>> TunnelService::OpenTunnel(Address address) {
   if (!is_allowed_(address))
     co_return MakeError(ErrorCode::kNotPermitted, "address={:.100} is not relayed", address);
+  if (tunnels_.size() + connecting_count_ >=
+      std::min(kMaxTunnelCount, DescriptorBudget(runtime_).tunnel_count()))
+    co_return MakeError(ErrorCode::kUnavailable, "the relay has {} tunnels", tunnels_.size());
+  ++connecting_count_;
+  const absl::Cleanup end_connecting = [this] { --connecting_count_; };
   CO_ASSIGN_OR_RETURN(
       std::unique_ptr<Connection> connection,
       (co_await runtime_.RunWithTimeout(runtime_.network().Connect(address), kConnectTimeout))
           .value_or(MakeError(ErrorCode::kTimeout, "address={} does not answer", address)));
-  if (tunnels_.size() >= kMaxTunnelCount)
-    co_return MakeError(ErrorCode::kUnavailable, "the relay has {} tunnels", kMaxTunnelCount);
   const uint64_t tunnel_id = runtime_.GetRandom(UINT64_MAX);
   tunnels_[tunnel_id] = std::make_shared<Tunnel>(std::move(connection));
   if (idle_check_.empty()) idle_check_.Spawn(CloseIdleTunnels());

@@ -35,6 +35,7 @@ class TunnelService {
   Runtime& runtime_;
   std::function<bool(const Address&)> is_allowed_;
   std::map<uint64_t, std::shared_ptr<Tunnel>> tunnels_;  // By their random id.
+  size_t connecting_count_ = 0;
   TaskScope idle_check_;
 };
 

@@ -5,6 +5,7 @@
 #include <sstream>
 
 #include "runtime/accept_loop.h"
+#include "runtime/descriptor_budget.h"
 
 namespace epochfs {
 namespace {
@@ -62,11 +63,13 @@ Task<Status> ServeRequest(std::unique_ptr<Connection> connection,
 }  // namespace
 
 Result<Address> MetricsServer::Listen(const Address& address) {
-  return StartAcceptLoop(runtime_, network_, tasks_, address,
-                         [this](std::unique_ptr<Connection> connection) -> Task<> {
-                           co_await runtime_.RunWithTimeout(
-                               ServeRequest(std::move(connection), get_body_), kRequestTimeout);
-                         });
+  return StartAcceptLoop(
+      runtime_, network_, tasks_, address,
+      [this] { return DescriptorBudget(runtime_).metrics_connection_count(); },
+      [this](std::unique_ptr<Connection> connection, Event& /*authenticated*/) -> Task<> {
+        co_await runtime_.RunWithTimeout(ServeRequest(std::move(connection), get_body_),
+                                         kRequestTimeout);
+      });
 }
 
 }  // namespace epochfs

@@ -101,10 +101,11 @@ Task<> EtcdGateways::RunElections() {
 
 Task<> EtcdGateways::RunMember(Runtime& runtime, Address address) {
   TaskScope connections;
-  CO_ASSERT_OK(StartAcceptLoop(runtime, runtime.network(), connections, address,
-                               [&](std::unique_ptr<Connection> connection) -> Task<> {
-                                 std::ignore = co_await ServeConnection(runtime, *connection);
-                               }));
+  CO_ASSERT_OK(StartAcceptLoop(
+      runtime, runtime.network(), connections, address, [] { return SIZE_MAX; },
+      [&](std::unique_ptr<Connection> connection, Event& /*authenticated*/) -> Task<> {
+        std::ignore = co_await ServeConnection(runtime, *connection);
+      }));
   co_await connections.Join();
 }
 

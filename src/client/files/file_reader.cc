@@ -138,7 +138,13 @@ Task<Result<MappedRange>> FileReader::MapRange(const OpenFile& file, uint64_t of
   bool should_fetch = !co_await namespace_reader_.TryUseCacheAfterRenewal(inode, Freshness::kExact);
   uint64_t unknown_offset = std::min(offset, kMaxFileSize);
   uint32_t page_size = kMinExtentPageSize;
+  std::optional<PageQueryLimiter::Permit> permit;
   while (true) {
+    if (should_fetch && !permit) {
+      permit.emplace(co_await namespace_reader_.page_queries().AcquirePermit(inode.id));
+      // Earlier holders of the permit may have fetched the range.
+      should_fetch = !namespace_reader_.TryUseCache(inode, Freshness::kExact);
+    }
     if (should_fetch) {
       auto request = MakeUserRequest<pb::GetInodeRequest>(file.opener().uid());
       request.set_extents_offset(unknown_offset);

@@ -115,6 +115,7 @@ Task<Result<DirectoryPage>> ReadPartitionPages(const pb::ReadDirectoryRequest& r
 
 Task<Result<DirectoryPage>> ReadDirectoryPage(ShardSessions& sessions, InodeCache& cache,
                                               pb::ReadDirectoryRequest request) {
+  const auto permit = co_await sessions.page_queries().AcquirePermit(InodeId{request.inode()});
   std::vector<pb::DirectorySplit> splits = cache.splits().ListAllSplits(InodeId{request.inode()});
   std::erase_if(splits, [](const auto& split) { return split.moved_cookie() < kMaxCookie; });
   const PageShares shares =

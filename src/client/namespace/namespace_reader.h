@@ -44,6 +44,7 @@ class NamespaceReader {
   bool TryUseCache(CachedInode& inode, Freshness freshness);
   // The same, but first waits for the renewal of a lapsed lease if `inode` has a grant.
   Task<bool> TryUseCacheAfterRenewal(CachedInode& inode, Freshness freshness);
+  PageQueryLimiter& page_queries() { return sessions_.page_queries(); }
   // Sends `request` for `inode`. Its state may then answer the calling operation, even without a
   // grant, until that suspends.
   Task<Result<pb::InodeResponse>> FetchInode(CachedInode& inode, pb::GetInodeRequest request);

@@ -5,6 +5,7 @@
 #include <memory>
 #include <vector>
 
+#include "client/sessions/page_query_limiter.h"
 #include "client/sessions/shard_session.h"
 
 namespace epochfs {
@@ -18,6 +19,7 @@ class ShardSessions {
   ShardSession& GetSession(InodeId inode_id);
   std::vector<ShardId> ListActiveShards() const;
   Task<> CloseAll();
+  PageQueryLimiter& page_queries() { return page_queries_; }
 
   // Returns the session whose polls renew the leases of the others, or nullptr if none is open.
   const ShardSession* FindHomeSession() const;
@@ -31,6 +33,7 @@ class ShardSessions {
 
   InstanceContext& context_;
   SessionObserver& observer_;
+  PageQueryLimiter page_queries_;
   absl::btree_map<ShardId, std::unique_ptr<ShardSession>> sessions_;
   TimePoint all_writers_confirmed_time_;
   MapFollower::Subscription subscription_;

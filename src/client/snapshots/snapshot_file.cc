@@ -17,9 +17,15 @@ Task<Result<MappedRange>> SnapshotFile::MapRange(SnapshotNamespace& snapshot, ui
   if (layout_.committed_extent_count() > FileReader::kMaxOpenFileExtentCount)
     layout_.ClearCommittedExtents();
   const uint64_t end_offset = offset + std::min(length, size_ - offset);
+  std::optional<PageQueryLimiter::Permit> permit;
   while (true) {
     const uint64_t unknown_offset = layout_.FindUnknownOffset(offset, end_offset);
     if (unknown_offset == end_offset) break;
+    if (!permit) {
+      permit.emplace(
+          co_await snapshot.instance().sessions().page_queries().AcquirePermit(node_.inode));
+      continue;  // Earlier holders of the permit may have fetched the range.
+    }
     CO_ASSIGN_OR_RETURN(const pb::InodeState page,
                         co_await snapshot.FetchExtents(node_.inode, unknown_offset));
     layout_.AddCommittedExtents(page);

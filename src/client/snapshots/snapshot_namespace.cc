@@ -174,6 +174,7 @@ Task<Result<DirectoryPage>> SnapshotNamespace::ReadDirectory(const Credentials& 
       }
       co_return response;
     };
+    const auto permit = co_await instance_.sessions().page_queries().AcquirePermit(directory.inode);
     CO_ASSIGN_OR_RETURN(page, co_await ReadPartitionPages(request, {}, read_partition));
   }
   page.parent = GetVisibleId(InodeId{state->attributes().parent()});

@@ -12,6 +12,7 @@
 #include "base/file_descriptor.h"
 #include "base/text_file.h"
 #include "runtime/compute_on_worker.h"
+#include "runtime/descriptor_budget.h"
 #include "runtime/system/async_write_policy.h"
 #include "runtime/system/async_writer.h"
 #include "runtime/system/io_vectors.h"
@@ -265,7 +266,8 @@ class LocalDisk final : public Disk {
   Task<Result<std::unique_ptr<KeyValueStore>>> OpenKeyValueStore(
       std::string directory, KeyValueStoreOptions options) override {
     CO_RETURN_IF_ERROR(co_await CreateDirectories(directory));
-    co_return co_await OpenRocksDbStore(workers_, std::move(directory), options);
+    co_return co_await OpenRocksDbStore(workers_, std::move(directory), options,
+                                        DescriptorBudget(runtime_).database_file_count());
   }
 
  private:

@@ -323,12 +323,16 @@ class RocksDbStore final : public KeyValueStore {
 
 Task<Result<std::unique_ptr<KeyValueStore>>> OpenRocksDbStore(WorkerPool& workers,
                                                               std::string directory,
-                                                              KeyValueStoreOptions options) {
+                                                              KeyValueStoreOptions options,
+                                                              size_t max_open_file_count) {
   return ComputeOnWorker(
-      workers, [&workers, directory, options]() -> Result<std::unique_ptr<KeyValueStore>> {
+      workers,
+      [&workers, directory, options,
+       max_open_file_count]() -> Result<std::unique_ptr<KeyValueStore>> {
+        rocksdb::Options database_options = MakeOptions(options.memory_budget_bytes);
+        database_options.max_open_files = static_cast<int>(max_open_file_count);
         rocksdb::DB* database = nullptr;
-        RETURN_IF_ERROR(ConvertStatus(
-            rocksdb::DB::Open(MakeOptions(options.memory_budget_bytes), directory, &database)));
+        RETURN_IF_ERROR(ConvertStatus(rocksdb::DB::Open(database_options, directory, &database)));
         return std::make_unique<RocksDbStore>(workers, std::unique_ptr<rocksdb::DB>(database));
       });
 }

@@ -12,6 +12,7 @@ namespace epochfs {
 // `directory` can be removed or opened again at once.
 Task<Result<std::unique_ptr<KeyValueStore>>> OpenRocksDbStore(WorkerPool& workers,
                                                               std::string directory,
-                                                              KeyValueStoreOptions options);
+                                                              KeyValueStoreOptions options,
+                                                              size_t max_open_file_count);
 
 }  // namespace epochfs

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "runtime/descriptor_budget.h"
 #include "runtime/for_each.h"
 #include "storage/bad_sectors.h"
 
@@ -293,7 +294,8 @@ Task<Result<std::shared_ptr<DiskFile>>> ContainerSet::OpenFile(uint64_t file_num
       std::shared_ptr<DiskFile> file,
       co_await runtime_.disk().OpenFile(GetPath(file_number),
                                         {.should_create = should_create, .is_direct = true}));
-  if (open_files_.size() >= kMaxOpenFileCount) {
+  while (open_files_.size() >=
+         std::min(kMaxOpenFileCount, DescriptorBudget(runtime_).container_count())) {
     const auto evicted_index = static_cast<ptrdiff_t>(runtime_.GetRandom(open_files_.size()));
     open_files_.erase(std::next(open_files_.begin(), evicted_index));
   }

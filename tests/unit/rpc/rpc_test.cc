@@ -25,6 +25,8 @@ constexpr Method<Number, Number> kUnregistered{{4, "Unregistered", kAnyRole}};
 constexpr Method<Number, Number> kUrgentEcho{{5, "UrgentEcho", kAnyRole, Priority::kUrgent}};
 // Answers with 4 MiB, one response at a time.
 constexpr Method<Number, Number> kRead{{6, "Read", kAnyRole}};
+// Answers at once with 1 MiB.
+constexpr Method<Number, Number> kList{{7, "List", kAnyRole}};
 
 class RpcTest : public testing::Test {
  public:
@@ -59,6 +61,11 @@ class RpcTest : public testing::Test {
       co_await runtime.Sleep(100ms);
       received_values_.push_back(request.value());
       context.response_payload = {Bytes::FromString(std::string(4 * kMiB, 'x'))};
+      co_return request;
+    });
+    server.Register(kList, [&](CallContext& context, Number& request) -> Task<Result<Number>> {
+      received_values_.push_back(request.value());
+      context.response_payload = {Bytes::FromString(std::string(kMiB, 'x'))};
       co_return request;
     });
     server.Register(kFail, [](CallContext&, Number& request) -> Task<Result<Number>> {
@@ -372,6 +379,90 @@ TEST_F(RpcTest, ServerBoundsThePendingRequestsOfAConnection) {
   simulator_.RunFor(1s);
   EXPECT_EQ(received_values_.size(), 16);
   simulator_.Run(scope.Join());
+}
+
+TEST_F(RpcTest, UnreadResponsesDelayQueuedRequestsButNoUrgentOne) {
+  constexpr size_t kCallCount = 100;
+  ASSERT_OK(RunCall(kEcho, 0));
+  network_.Block(server_, driver_);
+  TaskScope calls;
+  const auto expect_success = [&](const Method<Number, Number>& method, int64_t value) -> Task<> {
+    EXPECT_OK(co_await Call(client_, method, value, {.timeout = 1min}));
+  };
+  for (size_t index = 0; index < kCallCount; ++index) calls.Spawn(expect_success(kList, 1));
+  simulator_.RunFor(1s);
+  calls.Spawn(expect_success(kUrgentEcho, 2));
+  simulator_.RunFor(1s);
+  calls.Spawn(expect_success(kUrgentEcho, 2));
+  simulator_.RunFor(1s);
+  EXPECT_LE(std::ranges::count(received_values_, 1), 16);
+  EXPECT_EQ(std::ranges::count(received_values_, 2), 2);
+  network_.Unblock(server_, driver_);
+  simulator_.Run(calls.Join());
+  EXPECT_EQ(std::ranges::count(received_values_, 1), kCallCount);
+}
+
+class DescriptorLimitTest : public RpcTest {
+ protected:
+  static constexpr size_t kDescriptorLimit = 64;
+  static constexpr size_t kMaxConnectionCount = kDescriptorLimit / 2;
+
+  DescriptorLimitTest() {
+    server_.SetDescriptorLimit(kDescriptorLimit);
+    server_.Restart();
+  }
+
+  RpcClient AddClient(Role role = Role::kClient) {
+    return RpcClient(pools_.emplace_back(driver_, keyring_.DeriveKeyring(role)));
+  }
+
+  std::deque<ConnectionPool> pools_;
+};
+
+TEST_F(DescriptorLimitTest, NewConnectionReplacesAnIdleOne) {
+  for (size_t index = 0; index < 2 * kDescriptorLimit; ++index)
+    ASSERT_OK(simulator_.Run(Call(AddClient(), kEcho, 1)));
+  simulator_.RunFor(1s);
+  EXPECT_LE(GetConnectionCount(), kMaxConnectionCount);
+  EXPECT_OK(simulator_.Run(Call(RpcClient(pools_.front()), kEcho, 1)));
+}
+
+TEST_F(DescriptorLimitTest, BusyClientsKeepTheirConnectionsAndAdmitServers) {
+  TaskScope calls;
+  size_t success_count = 0;
+  for (size_t index = 0; index < 2 * kDescriptorLimit; ++index) {
+    calls.Spawn([&]() -> Task<> {
+      if (co_await Call(AddClient(), kSleep, 4)) ++success_count;
+    });
+  }
+  simulator_.RunFor(2s);
+  const size_t admitted_count = received_values_.size();
+  EXPECT_THAT(admitted_count, testing::AllOf(testing::Gt(kMaxConnectionCount / 2),
+                                             testing::Le(kMaxConnectionCount)));
+  for (const Role role : {Role::kServer, Role::kAdmin})
+    EXPECT_OK(simulator_.Run(Call(AddClient(role), kEcho, 1)));
+  simulator_.Run(calls.Join());
+  EXPECT_EQ(success_count, admitted_count);
+}
+
+TEST_F(DescriptorLimitTest, ConnectionsWithoutAKeyAreDisplaced) {
+  std::vector<std::unique_ptr<Connection>> connections;
+  while (connections.size() < 2 * kDescriptorLimit)
+    connections.push_back(simulator_.Run(driver_.network().Connect(address_)).value());
+  EXPECT_OK(RunCall(kEcho, 1, {.timeout = 10s}));
+  EXPECT_LE(GetConnectionCount(), kMaxConnectionCount);
+}
+
+TEST_F(DescriptorLimitTest, PoolKeepsDescriptorsForFiles) {
+  driver_.SetDescriptorLimit(kDescriptorLimit);
+  port_count_ = kMaxConnectionCount;
+  server_.Restart();
+  for (uint16_t index = 0; index < port_count_; ++index) {
+    address_ = server_.GetAddress(7000 + index);
+    ASSERT_OK(RunCall(kEcho, index));
+  }
+  simulator_.RunFor(1s);
+  EXPECT_EQ(GetConnectionCount(), kDescriptorLimit / 8);
 }
 
 class PayloadMemoryTest : public RpcTest {
