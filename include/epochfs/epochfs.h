@@ -86,6 +86,9 @@ int epochfs_removexattr(epochfs_client* client, const char* path, const char* na
 int epochfs_mkdir(epochfs_client* client, const char* path, uint32_t mode);
 int epochfs_rmdir(epochfs_client* client, const char* path);
 int epochfs_unlink(epochfs_client* client, const char* path);
+// Removes `path` and the entries up to `max_depth` levels below it; UINT32_MAX removes all. It
+// follows no symbolic link at or below `path`, not even one that replaces a directory meanwhile.
+int epochfs_remove_tree(epochfs_client* client, const char* path, uint32_t max_depth);
 // With a nonzero `is_no_replace`, fails with EEXIST if `new_path` exists.
 int epochfs_rename(epochfs_client* client, const char* path, const char* new_path,
                    int is_no_replace);

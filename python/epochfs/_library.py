@@ -75,6 +75,7 @@ _SIGNATURES: dict[str, list[object]] = {
     "mkdir": [c_int, c_char_p, c_uint32],
     "rmdir": [c_int, c_char_p],
     "unlink": [c_int, c_char_p],
+    "remove_tree": [c_int, c_char_p, c_uint32],
     "rename": [c_int, c_char_p, c_char_p, c_int],
     "exchange": [c_int, c_char_p, c_char_p],
     "link": [c_int, c_char_p, c_char_p],

@@ -14,8 +14,11 @@ from functools import partial
 from pathlib import PurePosixPath
 from typing import Any
 
+from fsspec.compression import compr
+from fsspec.core import get_compression
 from fsspec.spec import AbstractBufferedFile, AbstractFileSystem
 
+from ._compressed_writer import CompressedWriter
 from ._library import Attributes
 from ._shared_client import ConnectionContext, get_shared_client
 from ._task_batch import TaskBatch
@@ -23,6 +26,7 @@ from ._text_file import TextFile
 from .client import Client
 
 _PATH_ERRNOS = errno.ENOENT, errno.ENOTDIR, errno.EACCES, errno.ELOOP, errno.ENAMETOOLONG
+_UNLIMITED_DEPTH = 2**32 - 1
 
 
 @contextlib.contextmanager
@@ -194,7 +198,8 @@ class EpochFileSystem(AbstractFileSystem):  # type: ignore[misc]  # fsspec has n
 
     def rm_file(self, path: str) -> None:
         path = self._strip_protocol(path)
-        self._remove_entry(path, self.client.stat(path, follow_symlinks=False).mode)
+        is_directory = stat.S_ISDIR(self.client.stat(path, follow_symlinks=False).mode)
+        (self.client.rmdir if is_directory else self.client.unlink)(path)
 
     def rm(self, path: Any, recursive: bool = False, maxdepth: int | None = None) -> None:
         """Remove entries, never the target of a link. A path that exists is not a pattern."""
@@ -208,16 +213,16 @@ class EpochFileSystem(AbstractFileSystem):  # type: ignore[misc]  # fsspec has n
         for root in roots:
             if posixpath.basename(root) in ("", ".", ".."):
                 raise ValueError(f"cannot remove path={root!r}: it is / or ends with . or ..")
-            root_mode = self.client.stat(root, follow_symlinks=False).mode
-            modes.update(self._walk_entries(root, root_mode, maxdepth if recursive else 0))
+            modes[root] = self.client.stat(root, follow_symlinks=False).mode
         # Directories, and links that other paths pass through, are removed last.
         ancestors = {str(parent) for root in roots for parent in PurePosixPath(root).parents}
         deferred = {item for item, mode in modes.items() if stat.S_ISDIR(mode) or item in ancestors}
         with TaskBatch() as batch:
             for item in sorted(modes.keys() - deferred):
                 batch.add_task(partial(self.client.unlink, item))
+        depth = min(maxdepth or _UNLIMITED_DEPTH, _UNLIMITED_DEPTH) if recursive else 0
         for item in sorted(deferred, reverse=True):
-            self._remove_entry(item, modes[item])
+            self.client._call_with_path("remove_tree", item, depth)
 
     def _match_entries(self, pattern: str, may_be_missing: bool) -> list[str]:
         pattern = self._strip_protocol(pattern)
@@ -226,20 +231,6 @@ class EpochFileSystem(AbstractFileSystem):  # type: ignore[misc]  # fsspec has n
         if glob.has_magic(pattern):
             return list(self.glob(pattern))
         return [] if may_be_missing else [pattern]
-
-    def _walk_entries(self, path: str, mode: int, depth: int | None) -> Iterator[tuple[str, int]]:
-        """Yield the path and mode of an entry and of its descendants, without following links."""
-        yield path, mode
-        if stat.S_ISDIR(mode) and depth != 0:
-            child_depth = None if depth is None else depth - 1
-            for name, child in self.client.scandir(path).items():
-                yield from self._walk_entries(posixpath.join(path, name), child.mode, child_depth)
-
-    def _remove_entry(self, path: str, mode: int) -> None:
-        if stat.S_ISDIR(mode):
-            self.client.rmdir(path)
-        else:
-            self.client.unlink(path)
 
     # fsspec's `put` and `copy` pass their options on to `put_file` and `cp_file`.
     def put(self, *arguments: Any, **options: Any) -> None:
@@ -311,8 +302,20 @@ class EpochFileSystem(AbstractFileSystem):  # type: ignore[misc]  # fsspec has n
             self.makedirs(posixpath.dirname(path2), exist_ok=True)
             self.cp_file(path1, path2)
 
-    def open(self, path: str, mode: str = "rb", *arguments: Any, **options: Any) -> Any:
-        file = super().open(path, mode, *arguments, **options)
+    def open(
+        self,
+        path: str,
+        mode: str = "rb",
+        block_size: int | None = None,
+        cache_options: Any = None,
+        compression: str | None = None,
+        **options: Any,
+    ) -> Any:
+        if "b" in mode and not mode.startswith("r") and compression is not None:
+            if compression := get_compression(self._strip_protocol(path), compression):
+                file = super().open(path, mode, block_size, cache_options, **options)
+                return CompressedWriter(compr[compression](file, mode=mode[0]), file)
+        file = super().open(path, mode, block_size, cache_options, compression, **options)
         if "b" in mode:
             return file
         newline = options.get("newline")

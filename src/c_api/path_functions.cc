@@ -4,6 +4,7 @@
 #include "c_api/client_handle.h"
 #include "client/snapshots/node_queries.h"
 #include "client/snapshots/snapshot_browser.h"
+#include "client/tree_removal.h"
 
 namespace epochfs::c_api {
 namespace {
@@ -248,6 +249,13 @@ int epochfs_unlink(epochfs_client* client, const char* path) {
     CO_RETURN_IF_ERROR(co_await CheckEntryIsDirectory(client, entry));
     co_return MakeError(ErrorCode::kIsDirectory, "path={:?} is a directory",
                         std::string_view(path));
+  });
+}
+
+int epochfs_remove_tree(epochfs_client* client, const char* path, uint32_t max_depth) {
+  return RunOnEntry(client, path, [&](const ParentAndName& entry) -> Task<Status> {
+    if (HasTrailingSlash(path)) CO_RETURN_IF_ERROR(co_await CheckEntryIsDirectory(client, entry));
+    co_return co_await RemoveTree(*client->core, client->caller, entry, max_depth);
   });
 }
 

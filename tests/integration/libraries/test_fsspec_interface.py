@@ -1,8 +1,11 @@
 """The adapter under the signatures and the caching file systems of the installed fsspec."""
 
+import contextlib
+import errno
 import inspect
 import random
 from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import fsspec
@@ -55,3 +58,56 @@ def test_caching_file_system_reads_a_file(
             assert file.read(20_000) == content[offset:offset + 20_000]
     with pytest.raises(FileNotFoundError):
         cache.open("/tree/missing")
+
+
+@pytest.mark.parametrize("mode", ["wb", "wt", "ab"])
+@pytest.mark.parametrize("compression", ["gzip", "bz2", "xz", "zip"])
+def test_compressed_file_is_stored_or_its_close_fails(
+    file_system: EpochFileSystem, shared_cluster: Cluster, compression: str, mode: str
+) -> None:
+    text = random.Random(1).randbytes(200_000).hex()
+    content = text if mode == "wt" else text.encode()
+    if (compression, mode) == ("zip", "ab"):
+        mode = "xb"  # An archive is read before an append.
+    with file_system.open("/tree/stored", mode, compression=compression) as file:
+        file.write(content)
+    with file_system.open("/tree/stored", "rb", compression=compression) as reader:
+        assert reader.read() == text.encode()
+    file_system.mkdir("/tree/limited")
+    shared_cluster.run("quota", "set", "tree/limited", "--bytes", "64KiB")
+    with pytest.raises(OSError) as error:
+        with file_system.open("/tree/limited/lost", mode, compression=compression) as file:
+            file.write(content)
+    assert error.value.errno == errno.EDQUOT
+
+
+def test_rm_follows_no_link_that_replaces_a_directory(file_system: EpochFileSystem) -> None:
+    client = file_system.client
+    names = [f"{index:03}" for index in range(200)]
+    directories = [f"/tree/job/{index}" for index in range(5)]
+    for directory in [*directories, "/tree/shared"]:
+        file_system.makedirs(directory)
+    with ThreadPoolExecutor(16) as executor:
+        paths = [f"{parent}/{name}" for parent in [*directories, "/tree/shared"] for name in names]
+        list(executor.map(file_system.touch, paths))
+        for index in range(len(directories)):
+            client.symlink("/tree/shared", f"/tree/link-{index}")
+        removal = executor.submit(file_system.rm, "/tree/job", recursive=True)
+        with contextlib.suppress(FileNotFoundError):
+            while all(len(client.listdir(directory)) == len(names) for directory in directories):
+                assert not removal.done() or not removal.exception()
+        for index, directory in enumerate(directories):
+            with contextlib.suppress(FileNotFoundError):
+                client.exchange(directory, f"/tree/link-{index}")
+        assert isinstance(removal.exception(), OSError | None)
+    assert sorted(client.listdir("/tree/shared")) == names
+
+
+def test_rm_stops_at_maxdepth(file_system: EpochFileSystem) -> None:
+    file_system.makedirs("/tree/source/empty")
+    with pytest.raises(OSError) as error:
+        file_system.rm("/tree/source", recursive=True, maxdepth=1)
+    assert error.value.errno == errno.ENOTEMPTY
+    assert file_system.ls("/tree/source", detail=False) == ["/tree/source/directory"]
+    file_system.rm("/tree/source", recursive=True, maxdepth=2)
+    assert not file_system.exists("/tree/source")
