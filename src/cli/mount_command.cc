@@ -136,6 +136,7 @@ Task<Status> RunClient(SystemRuntime& runtime, const MountArguments& arguments,
     co_await StopClient(runtime, client);
     co_return std::unexpected(root_inode.error());
   }
+  client.snapshots().SetRoot(*root_inode);
 
   // The handler is installed before the mount exists, so that a signal never leaves it behind.
   Event terminated;

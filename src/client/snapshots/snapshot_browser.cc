@@ -18,7 +18,7 @@ struct SnapshotBrowser::State {
   ResultTask RunOnList(InodeId owner, Operation operation) {
     return supervisor.RunRepeatableQuery(
         [this, owner, operation](ClientInstance& instance) -> ResultTask {
-          SnapshotList list(instance, cache, owner);
+          SnapshotList list(instance, cache, owner, root);
           co_return co_await std::invoke(operation, list);
         });
   }
@@ -56,6 +56,7 @@ struct SnapshotBrowser::State {
   InstanceSupervisor& supervisor;
   SnapshotMetadataCache cache{};
   absl::flat_hash_map<FileHandle, std::shared_ptr<SnapshotFile>> files{};
+  InodeId root = kRootInodeId;
   uint64_t last_handle = kHandleBit;
 };
 
@@ -66,15 +67,17 @@ SnapshotBrowser::~SnapshotBrowser() = default;
 
 void SnapshotBrowser::UseTimesAsNames() { state_->cache.catalog.UseTimesAsNames(); }
 
+void SnapshotBrowser::SetRoot(InodeId root) { state_->root = root; }
+
 Task<Result<FoundNode>> SnapshotBrowser::FindList(InodeId directory) {
   return state_->RunOnList(directory, &SnapshotList::Find);
 }
 
 Task<Result<FoundNode>> SnapshotBrowser::Lookup(const Credentials& caller, Node parent,
-                                                std::string_view name, InodeId root) {
+                                                std::string_view name) {
   if (parent.is_list()) {
     return state_->RunOnList(
-        parent.inode, [=, &caller](SnapshotList& list) { return list.Lookup(caller, name, root); });
+        parent.inode, [=, &caller](SnapshotList& list) { return list.Lookup(caller, name); });
   }
   return state_->RunOnSnapshot(parent, caller.uid(), [=, &caller](SnapshotNamespace& snapshot) {
     return snapshot.Lookup(caller, parent, name);

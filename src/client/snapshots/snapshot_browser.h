@@ -23,15 +23,17 @@ class SnapshotBrowser {
   // Names each snapshot by its time, as Samba expects: "@GMT-2027.01.10-06.00.00". Further ones of
   // the same second are "id-N". Call it before any other method.
   void UseTimesAsNames();
+  // Limits each list to the snapshots in which its directory was at or below `root`, the directory
+  // that a mount shows. Call it before the methods below.
+  void SetRoot(InodeId root);
 
   // Returns the snapshot list of a live `directory` that has no entry of that name. Fails with
   // kNotFound for a directory that is in no snapshot, so that programs which copy a real
   // `.snapshots` into a new tree see no conflict. The root has a list from feature level 2 on.
   Task<Result<FoundNode>> FindList(InodeId directory);
   // In a list, `caller` needs the search permission that its directory's path required in that
-  // snapshot, from `root` down. A later chmod or rename then exposes no earlier content.
-  Task<Result<FoundNode>> Lookup(const Credentials& caller, Node parent, std::string_view name,
-                                 InodeId root = kRootInodeId);
+  // snapshot, from the root down. A later chmod or rename then exposes no earlier content.
+  Task<Result<FoundNode>> Lookup(const Credentials& caller, Node parent, std::string_view name);
   Task<Result<pb::Attributes>> GetAttributes(Node node);
   // The inode ids of the result are only for st_ino.
   Task<Result<DirectoryPage>> ReadDirectory(const Credentials& caller, Node directory,

@@ -33,6 +33,15 @@ Task<Result<bool>> SnapshotList::HasOwner(const pb::Snapshot& snapshot) const {
   co_return true;
 }
 
+Task<Result<bool>> SnapshotList::IsVisible(const pb::Snapshot& snapshot) const {
+  CO_ASSIGN_OR_RETURN(const bool has_owner, co_await HasOwner(snapshot));
+  if (!has_owner || root_ == kRootInodeId) co_return has_owner;
+  const auto path = co_await OpenSnapshot(snapshot).ListPath(owner_, root_);
+  if (HasErrorCode(path, ErrorCode::kCorrupt)) co_return true;  // Its lookup reports that error.
+  CO_RETURN_IF_ERROR(path);
+  co_return InodeId{path->back()->attributes().inode()} == root_;
+}
+
 // A live directory that is in any snapshot is in the newest one.
 Task<Result<bool>> SnapshotList::HasAnyEntry(SnapshotCatalog::Listing listing) const {
   while (!listing->snapshots().empty()) {
@@ -76,8 +85,7 @@ Task<Result<pb::Attributes>> SnapshotList::GetAttributes() {
   co_return attributes;
 }
 
-Task<Result<FoundNode>> SnapshotList::Lookup(const Credentials& caller, std::string_view name,
-                                             InodeId root) {
+Task<Result<FoundNode>> SnapshotList::Lookup(const Credentials& caller, std::string_view name) {
   // The cached listing may lack the snapshot, or have an earlier one of that name.
   for (const bool is_cached : {true, false}) {
     SnapshotCatalog& catalog = cache_.catalog;
@@ -85,10 +93,10 @@ Task<Result<FoundNode>> SnapshotList::Lookup(const Credentials& caller, std::str
                                                                 : catalog.FetchListing(instance_)));
     const pb::Snapshot* snapshot = FindByName(*listing, name);
     if (snapshot == nullptr) continue;
-    CO_ASSIGN_OR_RETURN(const bool has_owner, co_await HasOwner(*snapshot));
-    if (!has_owner) continue;
+    CO_ASSIGN_OR_RETURN(const bool is_visible, co_await IsVisible(*snapshot));
+    if (!is_visible) continue;
     SnapshotNamespace view = OpenSnapshot(*snapshot);
-    CO_RETURN_IF_ERROR(co_await view.CheckAncestors(caller, owner_, root));
+    CO_RETURN_IF_ERROR(co_await view.CheckAncestors(caller, owner_, root_));
     co_return co_await view.FindNode(owner_, owner_);
   }
   co_return MakeError(ErrorCode::kNotFound, "no snapshot name={:?} has directory={}", name, owner_);
@@ -99,8 +107,8 @@ Task<Result<DirectoryPage>> SnapshotList::ReadDirectory(uint64_t cookie) {
   DirectoryPage page{.parent = owner_, .is_end = true};
   const auto add_entry = [&](const pb::Snapshot& snapshot) -> Task<Status> {
     if (snapshot.id() + kCookieOffset <= cookie) co_return {};
-    CO_ASSIGN_OR_RETURN(const bool has_owner, co_await HasOwner(snapshot));
-    if (!has_owner) co_return {};
+    CO_ASSIGN_OR_RETURN(const bool is_visible, co_await IsVisible(snapshot));
+    if (!is_visible) co_return {};
     page.entries.push_back({.name = snapshot.name(),
                             .inode = OpenSnapshot(snapshot).GetVisibleId(owner_),
                             .file_type = S_IFDIR,

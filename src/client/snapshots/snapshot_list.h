@@ -12,23 +12,26 @@ constexpr InodeId GetVisibleListId(InodeId owner) {
 
 class SnapshotList {
  public:
-  SnapshotList(ClientInstance& instance, SnapshotMetadataCache& cache, InodeId owner)
-      : instance_(instance), cache_(cache), owner_(owner) {}
+  SnapshotList(ClientInstance& instance, SnapshotMetadataCache& cache, InodeId owner, InodeId root)
+      : instance_(instance), cache_(cache), owner_(owner), root_(root) {}
 
   Task<Result<FoundNode>> Find();
   Task<Result<pb::Attributes>> GetAttributes();
-  Task<Result<FoundNode>> Lookup(const Credentials& caller, std::string_view name, InodeId root);
+  Task<Result<FoundNode>> Lookup(const Credentials& caller, std::string_view name);
   // The page has all remaining entries.
   Task<Result<DirectoryPage>> ReadDirectory(uint64_t cookie);
 
  private:
   SnapshotNamespace OpenSnapshot(const pb::Snapshot& snapshot) const;
   Task<Result<bool>> HasOwner(const pb::Snapshot& snapshot) const;
+  // The same, but `owner_` must also have been at or below `root_`.
+  Task<Result<bool>> IsVisible(const pb::Snapshot& snapshot) const;
   Task<Result<bool>> HasAnyEntry(SnapshotCatalog::Listing listing) const;
 
   ClientInstance& instance_;
   SnapshotMetadataCache& cache_;
   const InodeId owner_;
+  const InodeId root_;
 };
 
 }  // namespace epochfs

@@ -34,6 +34,8 @@ class SnapshotNamespace {
   Task<Result<State>> GetState(InodeId inode_id);
   Task<Result<pb::InodeState>> FetchExtents(InodeId inode_id, uint64_t offset);
   Task<Result<FoundNode>> FindNode(InodeId inode_id, InodeId list_owner);
+  // Returns `directory` and then its ancestors, up to `root` or else the root of the file system.
+  Task<Result<std::vector<State>>> ListPath(InodeId directory, InodeId root = kRootInodeId);
   // Checks that `caller` may search each ancestor of `directory`, up to and including `root`.
   Task<Status> CheckAncestors(const Credentials& caller, InodeId directory, InodeId root);
   Task<Result<FoundNode>> Lookup(const Credentials& caller, Node parent, std::string_view name);
@@ -54,8 +56,6 @@ class SnapshotNamespace {
   void StoreEntry(InodeId directory, std::string_view name, pb::DirectoryEntry& entry);
   Task<Result<InodeId>> FindEntry(const Credentials& caller, InodeId directory,
                                   std::string_view name);
-  // Returns `directory` and then its ancestors, up to `root` or else the root of the file system.
-  Task<Result<std::vector<State>>> ListPath(InodeId directory, InodeId root = kRootInodeId);
   // Checks `access_mask`, and returns whether the directory shows its entries.
   Task<Result<bool>> OpenDirectory(const Credentials& caller, Node directory, uint32_t access_mask);
 

@@ -36,9 +36,8 @@ Task<Status> LookUpName(Request& request, KernelNode parent, std::string name) {
   // The kernel does not know the ancestors that the list's directory had in a snapshot.
   if (directory.is_list()) request.RefreshCaller();
   const Credentials caller = directory.is_list() ? request.caller() : GetCheckedCaller(request);
-  const InodeId root = request.mount().session.root().inode();
   CO_ASSIGN_OR_RETURN(const FoundNode found,
-                      co_await request.client().snapshots().Lookup(caller, directory, name, root));
+                      co_await request.client().snapshots().Lookup(caller, directory, name));
   ReplyWithNode(request, parent, found, directory.is_list() ? 0 : kImmutableEntryTimeoutSeconds);
   co_return {};
 }
