@@ -97,6 +97,7 @@ An entry describes its own time, and the [manual](../README.md#documentation) th
 - [Keeping the journal writable in a full cluster](space-admission.md)
 - [Writes waited for the repair delay before `ENOSPC`](bounded-wait-for-space.md)
 - [Garbage kept a pool full](compaction-and-full-pools.md)
+- [What an action frees and takes, given stripes, clones and snapshots](space-effects.md)
 - [Free space and replica checks: ask the node that knows](truthful-reports.md)
 - [Several journal batches in flight](pipelined-journal.md)
 - [The wake-ups of a commit](wake-ups-of-a-commit.md)

@@ -23,6 +23,7 @@ void ActiveShard::RegisterMethods(const ShardRoutes<ActiveShard>& routes) {
   UserQuotaAuthority::RegisterMethods(routes.Select(&ActiveShard::user_quota_authority_));
   CutService::RegisterMethods(routes.Select(&ActiveShard::cut_service_));
   ExclusionChecker::RegisterMethods(routes.Select(&ActiveShard::exclusion_checker_));
+  ReleaseEstimator::RegisterMethods(routes.Select(&ActiveShard::release_estimator_));
   SnapshotInspector::RegisterMethods(routes.Select(&ActiveShard::snapshot_inspector_));
   SnapshotReader::RegisterMethods(routes.Select(&ActiveShard::snapshot_reader_));
   SnapshotAuthority::RegisterMethods(routes.Select(&ActiveShard::snapshot_authority_));

@@ -22,6 +22,7 @@
 #include "metadata/snapshots/cut_purger.h"
 #include "metadata/snapshots/cut_service.h"
 #include "metadata/snapshots/exclusion_checker.h"
+#include "metadata/snapshots/release_estimator.h"
 #include "metadata/snapshots/snapshot_authority.h"
 #include "metadata/snapshots/snapshot_inspector.h"
 #include "metadata/snapshots/snapshot_reader.h"
@@ -58,7 +59,15 @@ class ActiveShard : public ShardServices {
   StreamTable streams_{shard_, capabilities_, deletions_, allowances_};
   OrphanTable orphans_{shard_, inodes_, capabilities_, deletions_};
   LockTable locks_{shard_};
-  FileCompactor compactor_{shard_, inodes_, capabilities_, streams_, deletions_};
+  FileCompactor compactor_{shard_,
+                           inodes_,
+                           capabilities_,
+                           streams_,
+                           deletions_,
+                           cuts_,
+                           [this](uint64_t snapshot_id, InodeId inode_id) {
+                             return exclusion_checker_.IsFileHidden(snapshot_id, inode_id);
+                           }};
   ExtentPurger purger_{shard_, inodes_, deletions_, compactor_};
   SegmentCoder coder_{shard_, inodes_, deletions_};
   PoolUsageCache pool_usage_{shard_};
@@ -96,6 +105,7 @@ class ActiveShard : public ShardServices {
                           [this] { return namespace_service_.FinishCrossShardChanges(); }};
   CutPurger cut_purger_{shard_, cuts_, deletions_};
   ExclusionChecker exclusion_checker_{shard_, cuts_, deletions_};
+  ReleaseEstimator release_estimator_{shard_, cuts_, inodes_, compactor_};
   SnapshotInspector snapshot_inspector_{shard_, cuts_, exclusion_checker_};
   SnapshotReader snapshot_reader_{shard_, executor_};
   SnapshotAuthority snapshot_authority_{shard_, executor_};

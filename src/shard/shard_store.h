@@ -116,6 +116,8 @@ class Transaction {
   virtual void DeclareDataRemoval() = 0;
   // The same, if the record may be larger than the data and the file keeps most of its bytes.
   virtual void DeclareSmallDataRemoval() = 0;
+  // The same, if the body adds a row and frees less than that may take.
+  virtual void DeclareGrowingRemoval() = 0;
   // Journals that the feed no longer needs the journal for the records through `last_record`.
   virtual void ReleaseFeedRecords(uint64_t last_record) = 0;
   // Delays the outcome until every earlier transaction is acknowledged. A body calls it if it reads

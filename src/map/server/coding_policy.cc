@@ -77,8 +77,8 @@ void UpdateCodingPolicy(MapEditor& editor, const UsageTracker& usage) {
                                                                    &ReplicaGroup::is_retired) > 0;
   if (is_active != (policy.scan_epoch() != 0))
     EditPolicy(editor).set_scan_epoch(is_active ? editor.next_epoch() : 0);
-  const bool is_urgent =
-      is_active &&
+  const bool is_urgent =  // It also stops the compaction of stripes, so it outlasts the policy.
+      !map.coded_groups().empty() &&
       IsAnyNodeAbove(map, usage, kUrgentUtilization - (policy.is_urgent() ? kUrgentHysteresis : 0));
   if (is_urgent != policy.is_urgent() && usage.HasAllReports(map))
     EditPolicy(editor).set_is_urgent(is_urgent);

@@ -16,7 +16,6 @@
 namespace epochfs {
 namespace {
 
-constexpr uint64_t kHysteresisDivisor = 20;
 constexpr uint64_t kUnreportedSpaceDivisor = 4;
 constexpr uint64_t kMinReportThreshold = 256 * kKiB;
 constexpr uint64_t kMaxReportThreshold = 16 * kMiB;
@@ -244,7 +243,8 @@ void UsageTracker::UpdateFullFlags(MapEditor& editor) const {
     const pb::PoolInfo& pool = editor.map().pool(pool_id);
     // A new leader underestimates the usage until every node has reported.
     if (pool.is_full() && !HasAllReports(editor.map())) continue;
-    UpdateFullFlag(editor, pool_id, pool.is_full() ? pool.quota_bytes() / kHysteresisDivisor : 0);
+    UpdateFullFlag(editor, pool_id,
+                   pool.is_full() ? pool.quota_bytes() / kQuotaHysteresisDivisor : 0);
   }
 }
 

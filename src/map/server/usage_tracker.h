@@ -7,6 +7,9 @@
 
 namespace epochfs {
 
+// A full flag clears once the usage is below the quota by this part of it.
+inline constexpr uint64_t kQuotaHysteresisDivisor = 20;
+
 // The latest report of each storage node, and the pool usage and full flags that follow from them.
 // It lives in the leader's memory only. Performs no I/O.
 class UsageTracker {

@@ -1,7 +1,7 @@
 #include "metadata/files/deletion_queue.h"
 
 #include "base/metrics.h"
-#include "metadata/files/segment_ledger.h"
+#include "metadata/files/space_effects.h"
 #include "metadata/tables/extent_table.h"
 #include "runtime/backoff.h"
 #include "shard/keys.h"
@@ -93,7 +93,8 @@ Task<Status> DeletionQueue::ProcessBatch() {
       CO_RETURN_IF_ERROR(partition_status);
       continue;
     }
-    // Its undo rows do not fit. It must not block the later rows, which may free that space.
+    // Its undo rows or deletions do not fit. It must not block the later rows, which may free that
+    // space.
     shard_.runtime.ReachTracePoint("deletion.partition_refused");
     std::erase(batch.row_ids, row_id);
     first_refused_row_id_ = std::min(first_refused_row_id_.value_or(row_id), row_id);
@@ -115,7 +116,7 @@ Task<Status> DeletionQueue::ProcessBatch() {
 Status DeletionQueue::RewindToRefusedRows() {
   if (has_backlog_ || !first_refused_row_id_) return {};
   next_row_id_ = *std::exchange(first_refused_row_id_, std::nullopt);
-  return MakeError(ErrorCode::kNoSpace, "row_id={} needs space to preserve extents for a snapshot",
+  return MakeError(ErrorCode::kNoSpace, "row_id={} needs journal space to delete its extents",
                    next_row_id_);
 }
 
@@ -140,11 +141,10 @@ Task<Status> DeletionQueue::DeleteExtentPartition(uint64_t extent_partition,
   do {
     const uint64_t offset = extents.empty() ? 0 : GetEndOffset(extents.back());
     CO_RETURN_IF_ERROR(co_await shard_.store.Execute([&](Transaction& transaction) -> Status {
-      transaction.DeclareDataRemoval();
-      RETURN_IF_ERROR(transaction.ReserveSpace());
       ASSIGN_OR_RETURN(
           extents, ListExtents(transaction, content, offset, UINT64_MAX, kExtentsPerTransaction));
       SegmentLedger ledger(transaction, content, truncated_inode_id);
+      RETURN_IF_ERROR(ReserveExtentRemoval(transaction, ledger, extents));
       for (const pb::Extent& extent : extents) RETURN_IF_ERROR(ledger.RemoveReference(extent));
       for (const pb::Extent& extent : extents) DeleteExtent(transaction, content, extent);
       if (truncated_inode_id != InodeId{}) {

@@ -1,7 +1,6 @@
 #include "metadata/files/file_compactor.h"
 
 #include "base/metrics.h"
-#include "map/server/placement/placement_rules.h"
 #include "metadata/capabilities/revocation_set.h"
 #include "metadata/files/rewrite_allocator.h"
 #include "metadata/tables/extent_table.h"
@@ -60,20 +59,6 @@ Status RecountGarbage(Transaction& transaction, pb::StoredInode& inode) {
   return {};
 }
 
-// Removes the extents whose copy would free nothing, because a snapshot has their segment. Returns
-// whether there was any.
-Result<bool> SkipRetainedSegments(Transaction& transaction, pb::StoredInode& inode,
-                                  std::vector<pb::Extent>& extents) {
-  SegmentLedger ledger(transaction, *inode.mutable_content());
-  std::vector<pb::Extent> remaining_extents;
-  for (const pb::Extent& extent : extents) {
-    ASSIGN_OR_RETURN(const auto* usage, ledger.GetUsage(SegmentId{extent.segment_id()}));
-    if (!IsSegmentInSnapshot(transaction, *usage)) remaining_extents.push_back(extent);
-  }
-  extents.swap(remaining_extents);
-  return extents.size() < remaining_extents.size();
-}
-
 void AddToRuns(std::vector<std::vector<pb::Extent>>& runs, const pb::Extent& extent) {
   if (runs.empty() || GetEndOffset(runs.back().back()) != extent.offset()) runs.emplace_back();
   runs.back().push_back(extent);
@@ -124,12 +109,15 @@ Task<> FileCompactor::ScheduleFilesOfFullPool() {
   std::optional<uint64_t> scanned_epoch;
   Backoff backoff(shard_.runtime, 2s, 5min);
   TimePoint retry_time = TimePoint::min();
+  uint64_t deletion_count = cuts_.deletion_count();
   while (true) {
     co_await shard_.runtime.Sleep(kFullPoolInterval);
-    if (!IsPoolFull()) continue;
     const uint64_t full_epoch = shard_.map().pool(PoolId::kData).last_full_epoch();
-    if (scanned_epoch != full_epoch) {
+    const bool has_deleted_snapshot =
+        std::exchange(deletion_count, cuts_.deletion_count()) != cuts_.deletion_count();
+    if (IsPoolFull() && scanned_epoch != full_epoch) {
       failed_ids_.clear();
+      retained_garbage_.clear();
       backoff.Reset();
       retry_time = TimePoint::min();
       if (const Status status = co_await ScanInodes(); !status) {
@@ -137,7 +125,9 @@ Task<> FileCompactor::ScheduleFilesOfFullPool() {
             status.error().message);
       }
       scanned_epoch = full_epoch;
-    } else if (!failed_ids_.empty() && shard_.runtime.GetTime() >= retry_time) {
+    } else if (has_deleted_snapshot ||
+               (IsPoolFull() && !failed_ids_.empty() && shard_.runtime.GetTime() >= retry_time)) {
+      if (has_deleted_snapshot) backoff.Reset();  // For a file that is being compacted now.
       retry_time = shard_.runtime.GetDeadline(backoff.TakeNextDelay());
       scheduled_ids_.merge(std::exchange(failed_ids_, {}));
       file_scheduled_.NotifyAll();
@@ -186,6 +176,7 @@ Task<> FileCompactor::CompactFile(InodeId inode_id) {
       if (!grant.is_page_stream) CapabilityTable::RevokeGrant(grant);
     }
   }
+  retained_garbage_.erase(inode_id);
   const Status merge_status = co_await MergeExtents(inode_id);
   if (!merge_status) co_await AbandonCompaction(inode_id, merge_status.error());
   // A merge that ran out of space has left garbage in the old segments.
@@ -195,9 +186,7 @@ Task<> FileCompactor::CompactFile(InodeId inode_id) {
     if (!status) co_await AbandonCompaction(inode_id, status.error());
   }
   if (status && merge_status) shard_.runtime.ReachTracePoint("compaction.file_completed");
-  if (!status && status.error().code != ErrorCode::kStale && IsPoolFull()) {
-    failed_ids_.insert(inode_id);
-  }
+  if (!status && status.error().code != ErrorCode::kStale && IsPoolFull()) AddFailedFile(inode_id);
 }
 
 Task<> FileCompactor::AbandonCompaction(InodeId inode_id, Error error) {
@@ -206,15 +195,9 @@ Task<> FileCompactor::AbandonCompaction(InodeId inode_id, Error error) {
   co_await DiscardCopies();
 }
 
-Task<Status> FileCompactor::CheckCopyBudget(uint64_t copy_bytes) {
-  CO_ASSIGN_OR_RETURN(const pb::SpaceUsage usage,
-                      co_await shard_.map_service.Call(kGetSpaceUsage, pb::GetSpaceUsageRequest()));
-  const uint64_t budget_bytes = AreFileWritesBlocked(shard_.runtime, shard_.map())
-                                    ? 0
-                                    : usage.available_bytes() / 2 / shard_.map().shard_count();
-  if (copy_bytes <= budget_bytes) co_return Status{};
-  co_return MakeError(ErrorCode::kNoSpace, "copy_bytes={} exceeds budget_bytes={}", copy_bytes,
-                      budget_bytes);
+void FileCompactor::AddFailedFile(InodeId inode_id) {
+  // The scan of a full pool finds the others again.
+  if (IsPoolFull() || failed_ids_.size() < kMaxScheduledFileCount) failed_ids_.insert(inode_id);
 }
 
 Result<pb::StoredInode> FileCompactor::LoadIdleFile(Transaction& transaction, InodeId inode_id,
@@ -244,8 +227,7 @@ Task<Status> FileCompactor::MergeExtents(InodeId inode_id) {
   }));
   if (!HasManyExtents(inode)) co_return Status{};
   CO_RETURN_IF_ERROR(streams_.CheckSpace());
-  // Old segments may be freed only by the last window.
-  CO_RETURN_IF_ERROR(co_await CheckCopyBudget(inode.attributes().allocated_bytes()));
+  std::optional<CopyEffect> reserved_effect;
   uint64_t content_version = inode.attributes().content_version();
   Window window{.next_offset = 0};
   while (const std::optional<uint64_t> offset = window.next_offset) {
@@ -253,9 +235,19 @@ Task<Status> FileCompactor::MergeExtents(InodeId inode_id) {
       ASSIGN_OR_RETURN(inode, LoadIdleFile(transaction, inode_id, content_version));
       ASSIGN_OR_RETURN(window, PlanWindow(transaction, *inode.mutable_content(), *offset));
       RETURN_IF_ERROR(streams_.CheckSpace());
-      StreamTable::OpenShardStream(transaction, kCompactionStreamId);
+      // Without the budget, the body stays a read.
+      if (window.effect <= reserved_effect)
+        StreamTable::OpenShardStream(transaction, kCompactionStreamId);
       return {};
     }));
+    if (window.effect > reserved_effect) {
+      // Old segments may be freed only by the last window.
+      CO_RETURN_IF_ERROR(
+          co_await budget_.ReserveCopy(inode.attributes().allocated_bytes(), window.effect));
+      reserved_effect = window.effect;
+      window.next_offset = offset;
+      continue;
+    }
     const TimePoint start_time = shard_.runtime.GetTime();
     CO_ASSIGN_OR_RETURN(const std::vector<pb::Extent> copies, co_await CopyWindow(window.runs));
     const CommitKind kind = window.next_offset ? CommitKind::kMerge : CommitKind::kLastMerge;
@@ -279,6 +271,10 @@ Result<FileCompactor::Window> FileCompactor::PlanWindow(Transaction& transaction
       extent.set_length(std::min(extent.length(), remaining_bytes));
       remaining_bytes -= extent.length();
       AddToRuns(window.runs, extent);
+      ASSIGN_OR_RETURN(const auto* usage, ledger.GetUsage(SegmentId{extent.segment_id()}));
+      window.effect =
+          std::max(window.effect, GetCopyEffect(shard_.map(), *usage, usage->referenced_bytes(),
+                                                IsSegmentInSnapshot(transaction, *usage)));
     }
     window.next_offset = GetEndOffset(extent);
   }
@@ -291,13 +287,15 @@ Task<Status> FileCompactor::EmptySparseSegments(InodeId inode_id) {
     CO_ASSIGN_OR_RETURN(uint64_t content_version, co_await SurveyFile(inode_id, survey));
     const std::vector<GarbageSurvey::SparseSegment> segments = survey.TakeSparseSegments();
     for (auto segment = segments.begin(); segment != segments.end();) {
-      std::vector<pb::Extent> extents;
+      const auto batch_begin = segment;
       uint64_t batch_bytes = 0;
       do {
         batch_bytes += segment->live_bytes;
-        extents.insert(extents.end(), segment->extents.begin(), segment->extents.end());
       } while (++segment != segments.end() && batch_bytes + segment->live_bytes <= kMaxBatchBytes);
-      if (!IsPoolFull()) CO_RETURN_IF_ERROR(co_await CheckCopyBudget(batch_bytes));
+      CO_ASSIGN_OR_RETURN(
+          std::vector<pb::Extent> extents,
+          co_await AdmitSegments(inode_id, content_version, std::span(batch_begin, segment)));
+      if (extents.empty()) continue;
       CO_RETURN_IF_ERROR(co_await MoveExtents(inode_id, content_version, std::move(extents)));
     }
     first_segment_id = survey.next_segment_id();
@@ -336,15 +334,65 @@ Task<Result<uint64_t>> FileCompactor::SurveyFile(InodeId inode_id, GarbageSurvey
   }
 }
 
+Task<Result<std::vector<pb::Extent>>> FileCompactor::AdmitSegments(
+    InodeId inode_id, uint64_t content_version,
+    std::span<const GarbageSurvey::SparseSegment> segments) {
+  std::vector<pb::SegmentUsage> usages;
+  CO_RETURN_IF_ERROR(co_await shard_.store.Execute([&](Transaction& transaction) -> Status {
+    usages.clear();
+    ASSIGN_OR_RETURN(pb::StoredInode inode, LoadIdleFile(transaction, inode_id, content_version));
+    SegmentLedger ledger(transaction, *inode.mutable_content());
+    for (const GarbageSurvey::SparseSegment& segment : segments) {
+      ASSIGN_OR_RETURN(const auto* usage,
+                       ledger.GetUsage(SegmentId{segment.extents.front().segment_id()}));
+      usages.push_back(*usage);
+    }
+    return {};
+  }));
+  absl::btree_map<CopyEffect, GarbageSurvey::SparseSegment> copies;
+  for (size_t index = 0; index < segments.size(); ++index) {
+    const pb::SegmentUsage& usage = usages[index];
+    const auto& [live_bytes, extents] = segments[index];
+    const bool is_retained = co_await IsRetainedAfterRelease(inode_id, usage);
+    auto& copy = copies[GetCopyEffect(shard_.map(), usage, live_bytes, is_retained)];
+    copy.live_bytes += live_bytes;
+    copy.extents.insert(copy.extents.end(), extents.begin(), extents.end());
+    if (is_retained && IsPoolFull() &&
+        budget_.IsAdmittedOnFullPool(
+            GetCopyEffect(shard_.map(), usage, live_bytes, /*is_in_snapshot=*/false))) {
+      RetainedGarbage& garbage = retained_garbage_[inode_id];
+      garbage.byte_count += usage.committed_length() - live_bytes;
+      garbage.min_segment_counter = std::min(garbage.min_segment_counter, GetSegmentCounter(usage));
+    }
+  }
+  std::vector<pb::Extent> extents;
+  for (const auto& [effect, copy] : copies) {
+    const Status status = co_await budget_.ReserveCopy(copy.live_bytes, effect);
+    if (HasErrorCode(status, ErrorCode::kNoSpace)) {
+      AddFailedFile(inode_id);
+      continue;
+    }
+    CO_RETURN_IF_ERROR(status);
+    extents.insert(extents.end(), copy.extents.begin(), copy.extents.end());
+  }
+  co_return extents;
+}
+
+Task<bool> FileCompactor::IsRetainedAfterRelease(InodeId inode_id, const pb::SegmentUsage& usage) {
+  for (uint64_t snapshot_id = UINT64_MAX;;) {
+    const pb::SnapshotCut* cut = cuts_.FindLiveCutBefore(snapshot_id);
+    if (cut == nullptr || GetSegmentCounter(usage) >= cut->first_unissued_id()) co_return false;
+    if (!CanExclusionRelease(*cut, usage)) co_return true;
+    snapshot_id = cut->snapshot_id();
+    const Result<bool> is_hidden = co_await is_file_hidden_(snapshot_id, inode_id);
+    if (!is_hidden.value_or(false)) co_return true;
+  }
+}
+
 Task<Status> FileCompactor::MoveExtents(InodeId inode_id, uint64_t& content_version,
                                         std::vector<pb::Extent> extents) {
   CO_RETURN_IF_ERROR(co_await shard_.store.Execute([&](Transaction& transaction) -> Status {
-    ASSIGN_OR_RETURN(pb::StoredInode inode, LoadIdleFile(transaction, inode_id, content_version));
-    if (IsPoolFull()) {
-      ASSIGN_OR_RETURN(const bool has_skipped, SkipRetainedSegments(transaction, inode, extents));
-      if (has_skipped) failed_ids_.insert(inode_id);  // The snapshot may be deleted.
-      if (extents.empty()) return {};
-    }
+    RETURN_IF_ERROR(LoadIdleFile(transaction, inode_id, content_version));
     RETURN_IF_ERROR(transaction.ReserveReclamationSpace());
     StreamTable::OpenShardStream(transaction, kCompactionStreamId);
     return {};

@@ -7,6 +7,7 @@
 #include "metadata/files/inode_describer.h"
 #include "metadata/files/orphan_table.h"
 #include "metadata/files/pool_usage_cache.h"
+#include "metadata/files/space_effects.h"
 #include "metadata/files/stream_table.h"
 #include "metadata/files/unreadable_ranges.h"
 #include "metadata/tables/extent_table.h"
@@ -124,12 +125,13 @@ Status FileOperations::ChangeContent(Transaction& transaction, pb::StoredInode& 
   const uint64_t old_size = attributes.size();
   const uint64_t size = GetSizeAfterChanges(old_size, changes);
   if (size == old_size && changes.hole_length() == 0) return {};
-  const uint64_t old_allocated_bytes = attributes.allocated_bytes();
   if (size < old_size) {
+    RETURN_IF_ERROR(DeclareContentRemoval(transaction, inode, size, old_size));
     if (size > 0) RETURN_IF_ERROR(purger_.HideLargeRange(transaction, inode, size, old_size));
   } else if (const uint64_t offset = changes.hole_offset();
              changes.hole_length() > 0 && offset < old_size) {
     const uint64_t end_offset = offset + std::min(changes.hole_length(), old_size - offset);
+    RETURN_IF_ERROR(DeclareContentRemoval(transaction, inode, offset, end_offset));
     RETURN_IF_ERROR(purger_.HideLargeRange(transaction, inode, offset, end_offset));
   }
   attributes.set_content_version(attributes.content_version() + 1);
@@ -137,15 +139,6 @@ Status FileOperations::ChangeContent(Transaction& transaction, pb::StoredInode& 
   if (size != old_size) RETURN_IF_ERROR(editor.SetSize(size));
   RETURN_IF_ERROR(editor.PunchHole(changes.hole_offset(), changes.hole_length()));
   editor.FlushChanges();
-  if (attributes.allocated_bytes() < old_allocated_bytes) {
-    constexpr uint64_t kMinRemovalBytes = 4 * kKiB;  // Far above the size of its feed record.
-    const uint64_t removed_bytes = old_allocated_bytes - attributes.allocated_bytes();
-    if (removed_bytes >= std::min(kMinRemovalBytes, attributes.allocated_bytes())) {
-      transaction.DeclareDataRemoval();
-    } else {
-      transaction.DeclareSmallDataRemoval();
-    }
-  }
   compactor_.ScheduleIfFragmented(inode);
   return {};
 }

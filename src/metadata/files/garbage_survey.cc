@@ -22,7 +22,7 @@ void GarbageSurvey::AddExtent(const pb::Extent& extent, const pb::SegmentUsage& 
                                              : GetGarbageBytes(usage);
   garbage_bytes_ += counted.garbage_bytes;
   if (segment_id < first_segment_id_ || (next_segment_id_ && segment_id >= *next_segment_id_) ||
-      counted.live_bytes > kMaxLiveBytes || (usage.was_shared() && is_pool_full_) ||
+      counted.live_bytes > kMaxLiveBytes ||
       !IsWorthCopying(counted.garbage_bytes, counted.live_bytes, is_pool_full_)) {
     DropSegment(segment_id);  // A shared one may have seemed sparse so far.
     return;

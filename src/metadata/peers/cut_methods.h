@@ -1,9 +1,10 @@
-// The methods that shards call on each other for snapshots. proto/snapshot_cut.proto has their
-// contracts.
+// The methods that shards call on each other for snapshots. proto/snapshot_cut.proto and
+// proto/snapshot_space.proto have their contracts.
 #pragma once
 
 #include "metadata/peers/cross_shard_methods.h"
 #include "proto/snapshot_cut.pb.h"
+#include "proto/snapshot_space.pb.h"
 
 namespace epochfs {
 
@@ -25,6 +26,8 @@ inline constexpr Method<pb::SnapshotIdRequest, pb::GetSnapshotStateResponse> kGe
     {465, "GetSnapshotState", Role::kServer}};
 inline constexpr Method<pb::CheckExclusionRequest, pb::CheckExclusionResponse> kCheckExclusion{
     {466, "CheckExclusion", Role::kServer}};
+inline constexpr Method<pb::EstimateReleaseRequest, pb::EstimateReleaseResponse> kEstimateRelease{
+    {469, "EstimateRelease", Role::kServer}};
 
 // Fails unless the shard may write the formats of snapshots.
 inline Task<Status> RequireSnapshotSupport(const ShardContext& shard) {

@@ -79,26 +79,39 @@ Task<> SnapshotScheduler::DeleteExpiredSnapshots() {
   co_await deletions.Join();
 }
 
+std::vector<uint64_t> SnapshotScheduler::ListExpirableIds() const {
+  std::vector<uint64_t> snapshot_ids;
+  for (const pb::SnapshotSchedule::Rule& rule : registry_.settings().schedule().rules()) {
+    for (const pb::Snapshot& snapshot : ListScheduledSnapshots(rule.interval()))
+      snapshot_ids.push_back(snapshot.id());
+  }
+  std::ranges::sort(snapshot_ids);
+  return snapshot_ids;
+}
+
 Task<> SnapshotScheduler::FreeSpaceIfFull() {
   const ClusterMap& map = shard_.map();
   const auto should_free_space = [&] {
     return registry_.settings().schedule().should_expire_on_full_pool() &&
            (map.pool(PoolId::kData).is_full() || map.pool(PoolId::kMetadata).is_full());
   };
-  if (!should_free_space() || shard_.runtime.GetTime() < next_space_check_time_) co_return;
+  const TimePoint start_time = shard_.runtime.GetTime();
+  if (!should_free_space() || start_time < next_space_check_time_) co_return;
   const bool has_all_shards = co_await auditor_.AuditShards();
   next_space_check_time_ = shard_.runtime.GetDeadline(kSpaceCheckInterval);
+  const std::vector<uint64_t> expirable_ids = ListExpirableIds();
   // An unfinished deletion may free enough.
-  if (!has_all_shards || auditor_.has_unpurged_cut() || !should_free_space()) co_return;
-  std::optional<pb::Snapshot> oldest;
-  bool can_free_space = map.pool(PoolId::kMetadata).is_full();
-  for (const pb::SnapshotSchedule::Rule& rule : registry_.settings().schedule().rules()) {
-    for (const pb::Snapshot& snapshot : ListScheduledSnapshots(rule.interval())) {
-      if (!oldest || snapshot.id() < oldest->id()) oldest = snapshot;
-      can_free_space |= auditor_.GetRetainedBytes(snapshot.id()) > 0;
-    }
-  }
-  if (oldest && can_free_space) co_await DeleteSnapshot(oldest->name(), "a pool is full");
+  if (!has_all_shards || auditor_.has_unpurged_cut() || expirable_ids.empty()) co_return;
+  const auto snapshot_id = co_await expiry_planner_.ChooseSnapshot(expirable_ids);
+  // The shards spend at most half of their time on estimates.
+  next_space_check_time_ = shard_.runtime.GetDeadline(
+      std::max(kSpaceCheckInterval, shard_.runtime.GetTime() - start_time));
+  // An administrator may have deleted a snapshot, or changed the schedule.
+  if (!snapshot_id || !should_free_space() ||
+      !std::ranges::includes(ListExpirableIds(), expirable_ids))
+    co_return;
+  co_await DeleteSnapshot(registry_.FindSnapshot(*snapshot_id)->snapshot().name(),
+                          "a pool is full");
 }
 
 Task<> SnapshotScheduler::DeleteSnapshot(std::string name, std::string_view reason) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "metadata/snapshots/expiry_planner.h"
 #include "metadata/snapshots/snapshot_auditor.h"
 #include "metadata/snapshots/snapshot_lifecycle.h"
 
@@ -23,6 +24,8 @@ class SnapshotScheduler {
   Task<> WaitForRules();
   Task<> DeleteExpiredSnapshots();
   Task<> FreeSpaceIfFull();
+  // Returns the snapshots that may expire on a full pool, in ascending order.
+  std::vector<uint64_t> ListExpirableIds() const;
   // Returns the listed snapshots of `interval`, oldest first.
   std::vector<pb::Snapshot> ListScheduledSnapshots(const std::string& interval) const;
   Task<> DeleteSnapshot(std::string name, std::string_view reason);
@@ -31,6 +34,7 @@ class SnapshotScheduler {
   SnapshotRegistry& registry_;
   SnapshotLifecycle& lifecycle_;
   SnapshotAuditor& auditor_;
+  ExpiryPlanner expiry_planner_{shard_};
   Status creation_status_;  // Of the last pass over the rules.
   TimePoint next_space_check_time_ = TimePoint::min();
 };

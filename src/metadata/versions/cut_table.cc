@@ -78,6 +78,7 @@ void CutTable::MarkDeleted(Transaction& transaction, pb::SnapshotCut cut) {
   transaction.OnCommit([this, cut = std::move(cut)] {
     live_cuts_.erase(cut.snapshot_id());
     deleted_cuts_[cut.snapshot_id()] = cut;
+    ++deletion_count_;
     cut_deleted_.NotifyAll();
   });
 }

@@ -26,6 +26,8 @@ class CutTable final : private BodyRunner {
 
   const Cuts& live_cuts() const { return live_cuts_; }
   const Cuts& deleted_cuts() const { return deleted_cuts_; }
+  // Increases whenever a live cut is deleted.
+  uint64_t deletion_count() const { return deletion_count_; }
   // These return nullptr if there is none. A pointer is valid until the end of the body.
   const pb::SnapshotCut* FindLiveCut(uint64_t snapshot_id) const;
   const pb::SnapshotCut* FindLiveCutBefore(uint64_t snapshot_id = UINT64_MAX) const;
@@ -66,6 +68,7 @@ class CutTable final : private BodyRunner {
   ShardStore& store_;
   Cuts live_cuts_;
   Cuts deleted_cuts_;
+  uint64_t deletion_count_ = 0;
   Condition cut_deleted_;
   std::set<uint64_t> unchecked_snapshot_ids_;
   Condition check_requested_;

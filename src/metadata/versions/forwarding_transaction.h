@@ -37,6 +37,7 @@ class ForwardingTransaction : public Transaction {
   Status ReserveOptionalSpace() override { return base_.ReserveOptionalSpace(); }
   void DeclareDataRemoval() override { base_.DeclareDataRemoval(); }
   void DeclareSmallDataRemoval() override { base_.DeclareSmallDataRemoval(); }
+  void DeclareGrowingRemoval() override { base_.DeclareGrowingRemoval(); }
   void ReleaseFeedRecords(uint64_t last_record) override { base_.ReleaseFeedRecords(last_record); }
   void DependOnEarlierWrites() override { base_.DependOnEarlierWrites(); }
   void DeferWrites() override { base_.DeferWrites(); }

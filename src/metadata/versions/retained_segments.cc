@@ -23,11 +23,7 @@ const pb::SnapshotCut* FindRetainingCut(const PreservingTransaction* preserving,
   // No extent has ever referred to a segment without a committed_length.
   if (preserving == nullptr || usage.committed_length() == 0) return nullptr;
   const pb::SnapshotCut* cut = preserving->cuts().FindLiveCutBefore(end_snapshot_id);
-  // The id of another shard's segment is from that shard's counter. That of an embedded segment has
-  // its inode's counter in these bits.
-  const uint64_t counter =
-      usage.own_token() != 0 ? usage.own_token() : usage.segment_id() & kMaxInodeCounter;
-  return cut != nullptr && counter < cut->first_unissued_id() ? cut : nullptr;
+  return cut != nullptr && GetSegmentCounter(usage) < cut->first_unissued_id() ? cut : nullptr;
 }
 
 }  // namespace
@@ -40,8 +36,19 @@ std::string RetainedSegment::EncodeRowKey() const {
   return EncodeListKey(ToInteger(segment_id), is_checked);
 }
 
+uint64_t GetSegmentCounter(const pb::SegmentUsage& usage) {
+  // The id of another shard's segment is from that shard's counter. That of an embedded segment has
+  // its inode's counter in these bits.
+  return usage.own_token() != 0 ? usage.own_token() : usage.segment_id() & kMaxInodeCounter;
+}
+
 bool IsSegmentInSnapshot(Transaction& transaction, const pb::SegmentUsage& usage) {
   return FindRetainingCut(PreservingTransaction::Find(transaction), usage, UINT64_MAX) != nullptr;
+}
+
+bool CanExclusionRelease(const pb::SnapshotCut& cut, const pb::SegmentUsage& usage) {
+  // Another file of the snapshot may refer to a shared segment.
+  return cut.may_have_exclusions() && !usage.was_shared() && usage.own_token() == 0;
 }
 
 bool TryRetainSegment(Transaction& transaction, pb::SegmentUsage& usage, InodeId inode_id,
@@ -49,9 +56,7 @@ bool TryRetainSegment(Transaction& transaction, pb::SegmentUsage& usage, InodeId
   PreservingTransaction* preserving = PreservingTransaction::Find(transaction);
   const pb::SnapshotCut* cut = FindRetainingCut(preserving, usage, end_snapshot_id);
   if (cut == nullptr) return false;
-  // Another file of the snapshot may refer to a shared segment.
-  const bool is_checked = !cut->may_have_exclusions() || inode_id == InodeId{} ||
-                          usage.was_shared() || usage.own_token() != 0;
+  const bool is_checked = inode_id == InodeId{} || !CanExclusionRelease(*cut, usage);
   usage.set_retaining_snapshot_id(cut->snapshot_id());
   StoreRow(transaction, cut->snapshot_id(), {SegmentId{usage.segment_id()}, inode_id, is_checked});
   preserving->ChangeRetention(cut->snapshot_id(), static_cast<int64_t>(usage.committed_length()),

@@ -2,6 +2,7 @@
 // it. Only SegmentLedger changes that, because it caches and writes the usage rows.
 #pragma once
 
+#include "proto/snapshot_cut.pb.h"
 #include "proto/stored_file.pb.h"
 #include "shard/shard_store.h"
 
@@ -18,8 +19,12 @@ struct RetainedSegment {
   bool is_checked = false;  // No exclusion from this snapshot can release it.
 };
 
+// A snapshot may have the segment if this is below its cut's first_unissued_id.
+uint64_t GetSegmentCounter(const pb::SegmentUsage& usage);
 // Returns whether the segment would be retained if it lost its last reference now.
 bool IsSegmentInSnapshot(Transaction& transaction, const pb::SegmentUsage& usage);
+// Returns whether `cut` passes the segment on if it does not show the file that has released it.
+bool CanExclusionRelease(const pb::SnapshotCut& cut, const pb::SegmentUsage& usage);
 
 // Lists the segment under the newest live snapshot before `end_snapshot_id`, and records that in
 // `usage`. Returns false instead if there is none, or if the segment is newer.

@@ -35,12 +35,12 @@ Result<Admission> DecideAdmission(ChangeKind kind, const SpaceState& state) {
     return Admission::kAdmit;
   }
   const bool is_repeatable = kind == ChangeKind::kRepeatable;
-  if (is_repeatable && state.is_metadata_pool_full) {
+  if ((is_repeatable || kind == ChangeKind::kGrowingRemoval) && state.is_metadata_pool_full) {
     return MakeError(ErrorCode::kNoSpace, "the metadata pool is full");
   }
   const bool needs_archive =
-      state.is_feed_at_limit && (is_repeatable || (kind == ChangeKind::kSmallDataRemoval &&
-                                                   state.is_small_removal_budget_spent));
+      state.is_feed_at_limit &&
+      (is_repeatable || (IsSmallRemoval(kind) && state.is_small_removal_budget_spent));
   if ((is_repeatable && state.is_feed_pool_full) || (needs_archive && state.is_archive_refused)) {
     return MakeError(ErrorCode::kNoSpace, "the change feed has no space for more records");
   }

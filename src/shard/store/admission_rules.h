@@ -22,13 +22,19 @@ enum class ChangeKind : uint8_t {
   // Starts a copy that frees file data, and has no record. It can fail and be repeated, so the
   // journal limit applies.
   kReclamation,
-  // Deletes a few bytes of a file, so only the file's byte count bounds these.
+  // Frees few or no bytes of a file, so only the file's byte count bounds these.
   kSmallDataRemoval,
+  // The same, but it also adds an extent, so it needs space for a larger checkpoint.
+  kGrowingRemoval,
   // Has no record, and no request depends on it. Reads cause these, so they take no reserve.
   kOptional,
 };
 
 ChangeKind ClassifyChange(const pb::FeedRecord& record);
+// Returns whether such changes share the budget for records above the feed limit.
+constexpr bool IsSmallRemoval(ChangeKind kind) {
+  return kind == ChangeKind::kSmallDataRemoval || kind == ChangeKind::kGrowingRemoval;
+}
 
 struct SpaceState {
   bool is_metadata_pool_full = false;

@@ -127,7 +127,7 @@ Status CachedTransaction::AddFeedRecord(pb::FeedRecord record) {
   state_.feed.AddRecord(record);
   if (!space_state_->is_feed_at_limit) {
     state_.counters.clear_small_removal_feed_bytes();
-  } else if (declared_kind_ == ChangeKind::kSmallDataRemoval) {
+  } else if (declared_kind_ && IsSmallRemoval(*declared_kind_)) {
     OnCommit([&counters = state_.counters, size = record.ByteSizeLong()] {
       counters.set_small_removal_feed_bytes(counters.small_removal_feed_bytes() + size);
     });

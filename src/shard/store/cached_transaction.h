@@ -68,6 +68,7 @@ class CachedTransaction final : private Transaction {
   Status ReserveOptionalSpace() override { return ReserveSpace(ChangeKind::kOptional); }
   void DeclareDataRemoval() override { declared_kind_ = ChangeKind::kDataRemoval; }
   void DeclareSmallDataRemoval() override { declared_kind_ = ChangeKind::kSmallDataRemoval; }
+  void DeclareGrowingRemoval() override { declared_kind_ = ChangeKind::kGrowingRemoval; }
   void ReleaseFeedRecords(uint64_t last_record) override;
   Result<std::optional<std::string_view>> Peek(Partition partition, std::string_view key) override;
   void AddPeekBarrier() override {

@@ -20,10 +20,14 @@ SpaceLimits::SpaceLimits(uint64_t quota_bytes)
       disk_reserve_(std::min(quota_bytes / 16, 1 * kGiB)) {}
 
 uint64_t SpaceLimits::GetLiveLimit(pb::SpaceClass space_class) const {
+  return GetOccupiedLimit(space_class) -
+         (space_class == pb::SPACE_CLASS_JOURNAL ? garbage_allowance_ / 2 : garbage_allowance_);
+}
+
+uint64_t SpaceLimits::GetOccupiedLimit(pb::SpaceClass space_class) const {
   const uint64_t compaction_reserve = container_size_ + kMaxRecordSize + kControlEntryReserve;
   const auto get_limit = [&](pb::SpaceClass reserve_class) {
-    return capacity_ - compaction_reserve - garbage_allowance_ -
-           ((pb::SpaceClass_MAX - reserve_class) * class_reserve_);
+    return capacity_ - compaction_reserve - ((pb::SpaceClass_MAX - reserve_class) * class_reserve_);
   };
   // Mapped pages have no reserve of their own, but half of that for namespace growth.
   if (space_class == pb::SPACE_CLASS_FILE_DATA) return get_limit(pb::SPACE_CLASS_MAPPED_PAGES);

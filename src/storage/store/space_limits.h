@@ -18,15 +18,14 @@ inline uint64_t GetCheckpointReserve(pb::SpaceClass space_class, uint64_t metada
 
 // Divides a quota. From the top down: the index's fixed files, the output of one compaction, an
 // allowance for garbage, one reserve for each space class above file data, and file data.
+// Journals may also use half of that allowance, which revives one that release 0.3.0 has exhausted.
 class SpaceLimits {
  public:
   explicit SpaceLimits(uint64_t quota_bytes);
 
   // A record is admitted while live records, and containers with their garbage, are within these.
   uint64_t GetLiveLimit(pb::SpaceClass space_class) const;
-  uint64_t GetOccupiedLimit(pb::SpaceClass space_class) const {
-    return GetLiveLimit(space_class) + garbage_allowance_;
-  }
+  uint64_t GetOccupiedLimit(pb::SpaceClass space_class) const;
 
   uint64_t file_data_limit() const { return GetLiveLimit(pb::SPACE_CLASS_FILE_DATA); }
   // For container files and kIndexBytesPerRecord together.

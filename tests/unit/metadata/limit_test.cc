@@ -2,8 +2,7 @@
 #include "metadata/locks/lock_table.h"
 #include "shard/keys.h"
 #include "shard/server/shard_server.h"
-#include "stream/stream_writer.h"
-#include "support/storage_test_instance.h"
+#include "support/checkpoint_reserve.h"
 #include "unit/metadata/single_shard_fixture.h"
 
 namespace epochfs {
@@ -118,20 +117,6 @@ TEST_F(LockLimitTest, SessionLocksAtMost65536Files) {
   EXPECT_OK(SetLock(InodeId{3}, pb::FileLock::SHARED, 0));
 }
 
-void FillCheckpointReserve(StorageTestInstance& filler) {
-  std::vector<std::vector<pb::SegmentGrant>> grants(3);
-  std::ranges::generate(grants, [&] { return filler.RegisterSegments(1); });
-  filler.SetAllocationError(ErrorCode::kNoSpace);
-  for (uint64_t index = 0; const uint64_t size : {kMiB, 16 * kKiB, uint64_t{256}}) {
-    StreamWriter stream(filler.storage(), filler, StreamId{1 + index}, grants[index],
-                        {.segment_size = 64 * kMiB});
-    const Bytes data = Bytes::FromString(std::string(size, 'x'));
-    while (filler.Run(stream.Write(0, 0, data, pb::SPACE_CLASS_CHECKPOINT))) {
-    }
-    ++index;
-  }
-}
-
 TEST(ReserveTest, FailedCheckpointIsReportedWhileRemovalsContinue) {
   Simulator simulator;
   SimulatedCluster cluster(simulator, {.shard_count = 1,
@@ -159,11 +144,7 @@ TEST(ReserveTest, FailedCheckpointIsReportedWhileRemovalsContinue) {
   simulator.RunFor(5s);
   EXPECT_TRUE(has_failed_checkpoint());
 
-  std::vector<SegmentLocation> segments;
-  for (const pb::SegmentGrant& grant : filler.registered_segments()) {
-    segments.push_back({SegmentId{grant.segment_id()}, GroupId{grant.group_id()}});
-  }
-  ASSERT_OK(filler.Run(filler.storage().DeleteSegments(segments)));
+  EmptyCheckpointReserve(filler);
   simulator.RunFor(30s);
   EXPECT_FALSE(has_failed_checkpoint());
   EXPECT_OK(simulator.Run(WriteFile(client, "/a", "x")));

@@ -86,6 +86,7 @@ class MapTransaction final : public Transaction {
   Status ReserveOptionalSpace() override { return {}; }
   void DeclareDataRemoval() override { abort(); }
   void DeclareSmallDataRemoval() override { abort(); }
+  void DeclareGrowingRemoval() override { abort(); }
   void ReleaseFeedRecords(uint64_t) override { abort(); }
   void DependOnEarlierWrites() override { abort(); }
   void DeferWrites() override {}

@@ -19,6 +19,10 @@ TEST(AdmissionRulesTest, HoldsItsInvariantsInEveryState) {
     EXPECT_EQ(
         DecideAdmission(ChangeKind::kOptional, state).has_value(),
         !state.is_metadata_pool_full && !state.is_journal_at_limit && !state.is_checkpoint_refused);
+    const bool has_checkpoint_space =
+        !state.is_metadata_pool_full && !(state.is_journal_at_limit && state.is_checkpoint_refused);
+    EXPECT_EQ(DecideAdmission(ChangeKind::kGrowingRemoval, state).has_value(),
+              has_checkpoint_space);
     for (const ChangeKind kind :
          {ChangeKind::kRepeatable, ChangeKind::kNameRemoval, ChangeKind::kDataRemoval}) {
       const Result<Admission> admission = DecideAdmission(kind, state);

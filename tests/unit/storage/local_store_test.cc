@@ -233,6 +233,9 @@ TEST_F(LocalStoreTest, ExhaustsSpaceClassesInOrderWithinTheQuota) {
           value == pb::SPACE_CLASS_MAPPED_PAGES || value == pb::SPACE_CLASS_NAMESPACE_GROWTH;
       const uint64_t min_reserve_bytes = shares_reserve ? kMiB : 2 * kMiB;
       EXPECT_GT(store().GetUsedBytes() - used_bytes, value == 0 ? 40 * kMiB : min_reserve_bytes);
+      // Release 0.3.0 could exhaust the first 2.7 MiB of it.
+      if (value == pb::SPACE_CLASS_JOURNAL)
+        EXPECT_GT(store().GetUsedBytes() - used_bytes, 5 * kMiB);
       EXPECT_TRUE(store().is_full());
       co_await process().Sleep(200ms);
       EXPECT_EQ(store().is_namespace_full(), value > pb::SPACE_CLASS_NAMESPACE_GROWTH);
