@@ -52,8 +52,7 @@ Task<Result<pb::EmptyQuotaResponse>> AllowanceAuthority::ChangeLimits(
                         kMaxQuotaCount);
   QuotaMap quotas = quotas_;
   quotas[quota_id] = quota;
-  CO_RETURN_IF_ERROR(co_await StoreQuotas(std::move(quotas)));
-  CO_RETURN_IF_ERROR(co_await ResetAllowances(quota_id));
+  CO_RETURN_IF_ERROR(co_await StoreQuotasAndResetAllowances(std::move(quotas), quota_id));
   permit.reset();
   if (request.has_byte_limit()) CO_RETURN_IF_ERROR(co_await CloseStreams(quota_id));
   co_return pb::EmptyQuotaResponse();
@@ -158,6 +157,16 @@ Task<Status> AllowanceAuthority::RunRound(pb::RequestAllowanceRequest request,
                                                      std::move(distribution));
   for (const auto& [quota_id, quota] : round->distribution.quotas()) last_rounds_[quota_id] = round;
   co_return {};
+}
+
+// The allowances end first, because a successor would not know that they are outdated.
+Task<Status> AllowanceAuthority::StoreQuotasAndResetAllowances(QuotaMap quotas, uint64_t quota_id) {
+  pb::CollectUsageRequest suspension;
+  *suspension.mutable_round() = StartRound();
+  CO_RETURN_IF_ERROR(co_await CollectUsage(SelectQuotaFamily(quotas, quota_id), suspension));
+  shard_.runtime.ReachTracePoint("quota.storing_change");
+  CO_RETURN_IF_ERROR(co_await StoreQuotas(std::move(quotas)));
+  co_return co_await ResetAllowances(quota_id);
 }
 
 Task<Status> AllowanceAuthority::ResetAllowances(uint64_t quota_id) {

@@ -43,11 +43,13 @@ class AllowanceAuthority {
   // Ends the reservations of the quota's family. It waits for clients, which may be waiting for a
   // round, so the caller must not hold mutex_.
   Task<Status> CloseStreams(uint64_t quota_id);
-  // These four require mutex_.
+  // These five require mutex_.
   RoundPointer GetLastRound(uint64_t quota_id) const { return last_rounds_.at(quota_id); }
   pb::QuotaRound StartRound();
   Task<Status> ResetAllowances(uint64_t quota_id);
   Task<Status> StoreQuotas(QuotaMap quotas);
+  // StoreQuotas for a change that outdates the allowances of the family of `quota_id`.
+  Task<Status> StoreQuotasAndResetAllowances(QuotaMap quotas, uint64_t quota_id);
 
   const ShardContext& shard_;
   QuotaMap quotas_;

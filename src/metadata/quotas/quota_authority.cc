@@ -249,8 +249,7 @@ Task<Status> QuotaAuthority::AssignTree(pb::Quota quota) {
   } else if (is_removal) {
     EraseQuota(quotas, quota.id());
   }
-  CO_RETURN_IF_ERROR(co_await StoreQuotas(std::move(quotas)));
-  co_return co_await ResetAllowances(quota.id());
+  co_return co_await StoreQuotasAndResetAllowances(std::move(quotas), quota.id());
 }
 
 Task<Result<int64_t>> QuotaAuthority::CollectFileCount(uint64_t quota_id) {
@@ -281,9 +280,9 @@ Task<Status> QuotaAuthority::LinkQuota(uint64_t quota_id, std::optional<uint64_t
   for (const uint64_t nested_id : nested_ids) {
     if (quotas.contains(nested_id)) quotas[nested_id].set_parent_id(quota_id);
   }
-  CO_RETURN_IF_ERROR(co_await StoreQuotas(std::move(quotas)));
-  if (SelectQuotaFamily(quotas_, quota_id).size() == 1) co_return {};
-  CO_RETURN_IF_ERROR(co_await ResetAllowances(quota_id));
+  if (SelectQuotaFamily(quotas, quota_id).size() == 1)
+    co_return co_await StoreQuotas(std::move(quotas));
+  CO_RETURN_IF_ERROR(co_await StoreQuotasAndResetAllowances(std::move(quotas), quota_id));
   permit.reset();
   co_return co_await CloseStreams(quota_id);
 }

@@ -2,6 +2,7 @@
 #include "map/shard_call.h"
 #include "protocol/quota_methods.h"
 #include "support/namespace_fixture.h"
+#include "support/quota_admin.h"
 
 namespace epochfs {
 namespace {
@@ -58,6 +59,36 @@ TEST(QuotaCountingTest, RenamedDirectoryHidesNoFileAfterAFailover) {
   };
 
   EXPECT_EQ(CountFiles(fixture, directory, move_directory()), kDepth + 1);
+}
+
+TEST(QuotaCountingTest, NoAllowanceOutlivesAFailoverAtTheEndOfTheCount) {
+  constexpr int64_t kFileLimit = 64;
+  // With an idle server, the failover would also move the other shard, and so end its allowance.
+  NamespaceFixture fixture({.shard_count = 2, .metadata_server_count = 2}, {}, /*seed=*/1,
+                           /*client_count=*/1);
+  Simulator& simulator = fixture.simulator();
+  ASSERT_EQ(GetShard(InodeId{fixture.GetAttributes("/a").inode()}), kQuotaAuthorityShard);
+  ASSERT_NE(GetShard(InodeId{fixture.GetAttributes("/b").inode()}), kQuotaAuthorityShard);
+  fixture.ExpectSuccess({RenamePath("/b", "/a/b")});
+  std::string path = "/a";  // The files are counted after the first allowances have been divided.
+  while (path.size() < 8 ||
+         GetShard(InodeId{fixture.GetAttributes(path).inode()}) != kQuotaAuthorityShard)
+    fixture.ExpectSuccess({MakeDirectory(path += "/x")});
+  for (int64_t index = 0; index < kFileLimit; ++index)
+    fixture.ExpectSuccess({MakeFile(fmt::format("{}/{}", path, index))});
+  int change_count = 0;  // The first change adds the quota, and the second activates it.
+  Timer crash_timer;
+  simulator.AddTracePointObserver([&](SimulatedProcess& process, std::string_view name) {
+    if (name != "quota.storing_change" || ++change_count != 2) return;
+    // The journal write is then sent, but not yet acknowledged.
+    simulator.driver().StartTimer(crash_timer, simulator.driver().GetDeadline(50us),
+                                  [&process] { process.Crash(); });
+  });
+  SetQuota(fixture, "/a", kNoQuotaLimit, kFileLimit);
+  simulator.RunFor(10s);
+  ASSERT_EQ(change_count, 2);
+  EXPECT_ERROR(simulator.Run(ExecuteOperation(fixture.DrawClient(), {}, MakeFile("/a/b/excess"))),
+               ErrorCode::kQuotaExceeded);
 }
 
 TEST(QuotaCountingTest, RenamesOfANestedQuotaDoNotRepeatTheCount) {
