@@ -98,6 +98,7 @@ class ShardServer {
   Task<Status> RunInstance() {
     MapServiceClient map_service(server_.connections, server_.server_options.map_addresses);
     CO_ASSIGN_OR_RETURN(const InstanceId instance_id, co_await JoinCluster(map_service));
+    restore_count_ = map_.restores().size();
     summary_file_.StartUpdates();
     std::vector<Task<Status>> tasks;
     tasks.push_back(SendHeartbeats(map_service));
@@ -192,6 +193,11 @@ class ShardServer {
       co_await server_.map_follower.WaitForChange(1s);
     }
     const auto entry = map_.metadata_servers().find(server_.server_options.name);
+    // A restored map may lack a server that nobody has removed.
+    if (entry == map_.metadata_servers().end() && map_.restores().size() == restore_count_) {
+      co_return MakeError(ErrorCode::kBlocklisted, "{} was removed from the cluster",
+                          server_.server_options.name);
+    }
     if (entry != map_.metadata_servers().end() &&
         InstanceId{entry->second.instance_id()} > instance_id) {
       co_return MakeError(ErrorCode::kBlocklisted, "another process has started as {} at {}",
@@ -231,6 +237,7 @@ class ShardServer {
   ClusterIdFile cluster_id_file_{server_.runtime, server_.server_options.data_directory,
                                  server_.server_options.keyring.GetClusterId()};
   uint64_t persisted_epoch_ = 0;
+  size_t restore_count_ = 0;  // Of the map in which the present instance joined.
   MapSummaryFile summary_file_{server_.map_follower, server_.server_options.data_directory,
                                /*should_list_nodes=*/true};
   LinkMonitor link_monitor_{server_.runtime, server_.server_options.keyring, map_,

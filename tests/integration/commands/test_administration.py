@@ -131,6 +131,20 @@ def test_files_survive_the_replacement_of_storage_nodes(cluster: Cluster) -> Non
     verify_files(cluster.mount().path, contents)
 
 
+def test_removed_metadata_server_exits_when_it_returns(cluster: Cluster) -> None:
+    name = "metadata-0"
+    cluster.pause_nodes(name)
+    wait_until(lambda: cluster.run("node", "remove", name, check=False).returncode == 0, "removal")
+    cluster.resume_nodes(name)
+
+    def is_listed() -> bool:
+        return name in [server["name"] for server in cluster.get_status()["metadata_servers"]]
+
+    wait_until(lambda: cluster.get_node(name).pid is None or is_listed(), "it exits or rejoins")
+    assert not is_listed()
+    assert "was removed" in (cluster.log_directory / f"{name}.log").read_text()
+
+
 def test_old_backup_restores_everything_after_etcd_is_erased(cluster: Cluster) -> None:
     backup_path = cluster.directory / "map.backup"
     cluster.run("map", "backup", backup_path)
