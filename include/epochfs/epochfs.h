@@ -142,7 +142,7 @@ typedef void (*epochfs_completion)(void* context, int64_t result);
 // `buffer` must stay valid until `completion` runs.
 void epochfs_read_async(epochfs_client* client, int64_t file, void* buffer, size_t length,
                         uint64_t offset, epochfs_completion completion, void* context);
-// Copies `data` before it returns.
+// Copies `data` before it returns. A later unlock, also that of epochfs_close, waits for the write.
 void epochfs_write_async(epochfs_client* client, int64_t file, const void* data, size_t length,
                          uint64_t offset, epochfs_completion completion, void* context);
 

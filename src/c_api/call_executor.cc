@@ -5,6 +5,7 @@
 #include <csignal>
 #include <cstdlib>
 #include <cstring>
+#include <system_error>
 
 #include "base/log.h"
 #include "epochfs/epochfs.h"
@@ -61,7 +62,7 @@ int ReportError(const Error& error) {
   return -ToErrno(error.code);
 }
 
-CallExecutor::CallExecutor() {
+Status CallExecutor::StartEventLoop() {
   // pthread_create frees a reused stack's thread-local storage, which a child could free again.
   const ForkLockScope fork_lock(/*should_lock=*/true);
   // The library's threads inherit a full mask, so signals go to the application's threads.
@@ -69,8 +70,15 @@ CallExecutor::CallExecutor() {
   sigset_t previous_signals;
   sigfillset(&all_signals);
   pthread_sigmask(SIG_SETMASK, &all_signals, &previous_signals);
-  loop_ = std::make_unique<EventLoopThread>();
-  pthread_sigmask(SIG_SETMASK, &previous_signals, nullptr);
+  const absl::Cleanup restore_mask = [&] {
+    pthread_sigmask(SIG_SETMASK, &previous_signals, nullptr);
+  };
+  try {
+    loop_ = std::make_unique<EventLoopThread>();
+  } catch (const std::system_error& error) {
+    return MakeSystemError(error.code().value(), "start the library's event loop");
+  }
+  return {};
 }
 
 Status CallExecutor::Run(const Function& function) {

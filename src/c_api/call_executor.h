@@ -24,7 +24,8 @@ class CallExecutor {
  public:
   using Function = std::function<Task<Status>()>;
 
-  CallExecutor();
+  // Must succeed before any other call. Fails at the limit on descriptors or threads.
+  Status StartEventLoop();
 
   SystemRuntime& runtime() const { return loop_->runtime(); }
 

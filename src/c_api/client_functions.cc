@@ -11,6 +11,8 @@ int epochfs_connect(const char* config_path, epochfs_client** client) {
   const Result<ClusterAccess> access = LoadClusterAccess(config_path, Role::kClient);
   if (!access) return ReportError(access.error());
   auto handle = std::make_unique<epochfs_client>();
+  if (const Status status = handle->executor.StartEventLoop(); !status)
+    return ToReturnValue(status);
   handle->caller = GetProcessCredentials();
   const Status status = handle->executor.Run([&]() -> Task<Status> {
     auto pool = std::make_unique<ConnectionPool>(handle->executor.runtime(), access->keyring);

@@ -33,6 +33,8 @@ int epochfs_feed_connect(const char* config_path, epochfs_feed** feed) {
   const Result<ClusterAccess> access = LoadClusterAccess(config_path, Role::kConsumer);
   if (!access) return ReportError(access.error());
   auto handle = std::make_unique<epochfs_feed>();
+  if (const Status status = handle->executor.StartEventLoop(); !status)
+    return ToReturnValue(status);
   const Status status = handle->executor.Run([&]() -> Task<Status> {
     auto pool = std::make_unique<ConnectionPool>(handle->executor.runtime(), access->keyring);
     CO_ASSIGN_OR_RETURN(handle->core, co_await FeedClient::Connect(*pool, access->map_addresses));

@@ -4,6 +4,7 @@
 
 #include "c_api/client_handle.h"
 #include "client/snapshots/snapshot_browser.h"
+#include "runtime/compute_on_worker.h"
 #include "runtime/system/fork_lock.h"
 
 namespace epochfs::c_api {
@@ -11,15 +12,21 @@ namespace {
 
 FileHandle ToHandle(int64_t file) { return static_cast<FileHandle>(file); }
 
-Task<Result<uint64_t>> ReadIntoBuffer(epochfs_client* client, int64_t file, void* buffer,
-                                      size_t length, uint64_t offset) {
-  CO_ASSIGN_OR_RETURN(const BytesList parts,
-                      co_await client->core->Read(ToHandle(file), offset, length));
+// Never runs on the event loop: it can take seconds, and a fault on `buffer` can wait for a grant
+// that this client must release.
+uint64_t CopyToBuffer(const BytesList& parts, void* buffer) {
   uint64_t byte_count = 0;
   for (const Bytes& part : parts) {
     byte_count += part.view().copy(static_cast<char*>(buffer) + byte_count, part.size());
   }
-  co_return byte_count;
+  return byte_count;
+}
+
+Task<Result<uint64_t>> ReadIntoBuffer(epochfs_client* client, int64_t file, void* buffer,
+                                      size_t length, uint64_t offset) {
+  CO_ASSIGN_OR_RETURN(BytesList parts, co_await client->core->Read(ToHandle(file), offset, length));
+  co_return co_await ComputeOnWorker(client->executor.runtime(),
+                                     std::bind_front(CopyToBuffer, std::move(parts), buffer));
 }
 
 Task<Result<pb::Attributes>> GetFileAttributes(Client& client, FileHandle file) {
@@ -152,8 +159,9 @@ int epochfs_ftruncate(epochfs_client* client, int64_t file, uint64_t size) {
 
 int64_t epochfs_read(epochfs_client* client, int64_t file, void* buffer, size_t length,
                      uint64_t offset) {
-  return ToReturnValue(client->executor.RunForValue<uint64_t>(
-      [&] { return ReadIntoBuffer(client, file, buffer, length, offset); }));
+  const Result<BytesList> parts = client->executor.RunForValue<BytesList>(
+      [&] { return client->core->Read(ToHandle(file), offset, length); });
+  return parts ? static_cast<int64_t>(CopyToBuffer(*parts, buffer)) : ReportError(parts.error());
 }
 
 int64_t epochfs_write(epochfs_client* client, int64_t file, const void* data, size_t length,
@@ -174,6 +182,8 @@ void epochfs_read_async(epochfs_client* client, int64_t file, void* buffer, size
 void epochfs_write_async(epochfs_client* client, int64_t file, const void* data, size_t length,
                          uint64_t offset, epochfs_completion completion, void* context) {
   client->executor.Start([=, bytes = CopyBuffer(data, length)]() -> Task<> {
+    // Its caller has returned and may unlock next, as after an interrupted write.
+    const PendingOperations::Guard pending_write = client->core->RecordAbandonedMutation();
     RunCompletion(completion, context, co_await WriteBytes(client, file, bytes, offset));
   });
 }

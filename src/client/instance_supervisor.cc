@@ -1,6 +1,9 @@
 #include "client/instance_supervisor.h"
 
+#include <absl/strings/escaping.h>
+
 #include "base/metrics.h"
+#include "base/utf8.h"
 #include "client/files/file_locks.h"
 #include "client/files/lock_reclaim.h"
 
@@ -140,7 +143,8 @@ Task<Status> InstanceSupervisor::StartInstance() {
   MapFollowerOptions map_options{.source = MapSource::kRelays,
                                  .source_addresses = std::move(registration.relay_addresses),
                                  .map_service_addresses = options_.map_addresses};
-  map_options.description.set_host(options_.host_name);
+  map_options.description.set_host(
+      IsValidUtf8(options_.host_name) ? options_.host_name : absl::CHexEscape(options_.host_name));
   map_options.description.set_process_id(options_.process_id);
   map_options.description.set_software_version(options_.software_version);
   map_options.description.set_mount_point(options_.mount_point);

@@ -6,6 +6,7 @@
 
 #include <array>
 #include <span>
+#include <system_error>
 
 #include "base/log.h"
 #include "runtime/system/fork_lock.h"
@@ -67,8 +68,10 @@ Poller::Poller()
 // Edge-triggered, so that the descriptor never has to be read.
 void Poller::AddWakeupSource(const FileDescriptor& descriptor) {
   epoll_event event{.events = EPOLLIN | EPOLLET, .data = {.ptr = nullptr}};
-  CHECK(epoll_ctl(epoll_.get(), EPOLL_CTL_ADD, descriptor.get(), &event) == 0,
-        "cannot create the event loop's descriptors: errno={}", errno);
+  if (!descriptor.is_valid() || !epoll_.is_valid() ||
+      epoll_ctl(epoll_.get(), EPOLL_CTL_ADD, descriptor.get(), &event) != 0) {
+    throw std::system_error(errno, std::system_category(), "create the event loop's descriptors");
+  }
 }
 
 bool Poller::Poll(TimePoint now, TimePoint deadline) {
