@@ -12,6 +12,7 @@
 #include "cli/admin/admin_client.h"
 #include "cli/commands.h"
 #include "cli/output.h"
+#include "protocol/snapshot_list_name.h"
 #include "protocol/snapshot_methods.h"
 
 namespace epochfs {
@@ -113,9 +114,24 @@ void PrintSchedule(const pb::SnapshotSchedule& schedule, bool is_json) {
   }
 }
 
+// Release 0.3.0 let any user create that entry, and a backup would read it instead of the snapshot.
+Task<Status> CheckSnapshotListIsNotReplaced(Client& client) {
+  const auto entry = co_await client.Lookup({}, kRootInodeId, kSnapshotListName);
+  if (HasErrorCode(entry, ErrorCode::kNotFound)) co_return {};
+  CO_RETURN_IF_ERROR(entry);
+  CO_ASSIGN_OR_RETURN(const pb::Attributes root, co_await client.GetAttributes(kRootInodeId));
+  if (entry->uid() == 0 || entry->uid() == root.uid()) co_return {};
+  co_return MakeError(ErrorCode::kNotPermitted,
+                      "the entry /{} of uid={} hides the snapshots of the root directory; rename "
+                      "it on a mount, and repeat the command",
+                      kSnapshotListName, entry->uid());
+}
+
 Task<Status> RunCreate(AdminConnection& connection, Client& client, const Arguments& arguments) {
   CO_ASSIGN_OR_RETURN(const auto request,
                       MakeNamedRequest<pb::CreateSnapshotRequest>(connection, arguments.operand));
+  CO_RETURN_IF_ERROR(CheckSnapshotsAreEnabled(client));
+  CO_RETURN_IF_ERROR(co_await CheckSnapshotListIsNotReplaced(client));
   CO_ASSIGN_OR_RETURN(const auto response,
                       co_await CallAuthority(connection, client, kCreateSnapshot, request));
   if (arguments.is_json) {

@@ -1,14 +1,11 @@
 // The targets of paths, which may lead into snapshots.
 #pragma once
 
-#include <string_view>
-
 #include "base/ids.h"
 #include "client/client_types.h"
+#include "protocol/snapshot_list_name.h"
 
 namespace epochfs {
-
-inline constexpr std::string_view kSnapshotListName = ".snapshots";
 
 // A live inode, an inode in a snapshot, or the snapshot list (`.snapshots`) of a live directory.
 struct Node {

@@ -105,22 +105,59 @@ def test_owner_excludes_a_directory_with_the_client_key(
     assert subprocess.run(command, user=ACL_USER_ID).returncode == 0
 
 
+def run_backup_script(cluster: Cluster, source: Path, backup: Path, before_rsync: str = "") -> int:
+    """Run the manual's script, whose rsync first runs `before_rsync`, and return its exit code."""
+    (script,) = re.findall(r"```sh\n(#!/bin/sh\n.*?)```", MANUAL.read_text(), re.DOTALL)
+    (backup.parent / "rsync").write_text(f'#!/bin/sh\n{before_rsync}\nexec /usr/bin/rsync "$@"\n')
+    (backup.parent / "rsync").chmod(0o755)
+    environment = os.environ | {
+        "PATH": f"{backup.parent}:{EPOCHFS.parent}:{os.environ['PATH']}",
+        "EPOCHFS_CONFIG": str(cluster.config_path),
+    }
+    return subprocess.run(["sh", "-c", script, "sh", source, backup], env=environment).returncode
+
+
 def test_backup_script_of_the_manual(
     shared_cluster: Cluster, shared_mounts: tuple[Mount, Mount], tmp_path: Path
 ) -> None:
-    (script,) = re.findall(r"```sh\n(#!/bin/sh\n.*?)```", MANUAL.read_text(), re.DOTALL)
     source, backup = shared_mounts[0] / "backup-source", tmp_path / "backup"
     create_project(source)
-    # This rsync first changes the live tree, as a running job would.
-    (tmp_path / "rsync").write_text(f'#!/bin/sh\ndate >> {source}/log\nexec /usr/bin/rsync "$@"\n')
-    (tmp_path / "rsync").chmod(0o755)
-    environment = os.environ | {
-        "PATH": f"{tmp_path}:{EPOCHFS.parent}:{os.environ['PATH']}",
-        "EPOCHFS_CONFIG": str(shared_cluster.config_path),
-    }
     for removed_name in "notes.txt", "empty":
         expected = describe_tree(source)
-        subprocess.run(["sh", "-c", script, "backup", source, backup], env=environment, check=True)
+        # The live tree changes, as under a running job.
+        assert run_backup_script(shared_cluster, source, backup, f"date >> {source}/log") == 0
         assert describe_tree(backup) == expected != describe_tree(source)
         (source / removed_name).unlink()
     assert not (source / ".snapshots").exists()
+
+
+@pytest.mark.parametrize("signal", ["HUP", "INT", "TERM"])
+def test_interrupted_backup_script_deletes_its_snapshot(
+    shared_cluster: Cluster, mounted_directories: tuple[Path, Path], tmp_path: Path, signal: str
+) -> None:
+    names = list_names(shared_cluster)
+    source, backup = mounted_directories[0], tmp_path / "backup"
+    assert run_backup_script(shared_cluster, source, backup, f"kill -{signal} $PPID") != 0
+    assert list_names(shared_cluster) == names
+
+
+def test_backup_script_refuses_the_owners_substitute_for_its_snapshot(
+    shared_cluster: Cluster, mounted_directories: tuple[Path, Path], tmp_path: Path
+) -> None:
+    source, backup = mounted_directories[0], tmp_path / "backup"
+    (source / "empty").mkdir()
+    (source / ".snapshots").symlink_to("empty/.snapshots")
+    backup.mkdir()
+    (backup / "results").touch()
+    assert run_backup_script(shared_cluster, source, backup) != 0
+    assert os.listdir(backup) == ["results"]
+
+
+def test_create_names_a_users_entry_that_hides_the_snapshots(cluster: Cluster) -> None:
+    entry = cluster.mount() / ".snapshots"
+    entry.mkdir()
+    os.chown(entry, ACL_USER_ID, -1)
+    assert f"/.snapshots of uid={ACL_USER_ID}" in get_error(cluster, "create", "backup")
+    entry.rename(entry.with_name("renamed"))
+    cluster.run("snapshot", "create", "backup")
+    assert os.listdir(entry) == ["backup"]

@@ -1,0 +1,11 @@
+# An interrupted backup kept its snapshot
+
+**Found by** an independent test of the manual's procedures, by a model.
+
+**Symptom.** After `SIGINT` or `SIGTERM`, the backup script's snapshot remained, and retained data without end.
+
+**Cause.** dash runs no `EXIT` trap when a signal ends it. The trap was also set only after `snapshot create`, which can complete although its command was ended.
+
+**Fix.** The script turns the signals into an exit, and sets the trap first. The name has the process id, so a failed `create` deletes no other run's snapshot.
+
+**Cost.** None. **Test.** `test_interrupted_backup_script_deletes_its_snapshot`.
