@@ -1,5 +1,6 @@
 #include "inspection/replica_verifier.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <fmt/format.h>
 
 #include <algorithm>
@@ -38,6 +39,26 @@ std::vector<std::string> DescribeMissingGroup(const pb::Extent& extent, uint32_t
 }  // namespace
 
 Task<std::vector<std::string>> ReplicaVerifier::FindDamage(const pb::Extent& extent) {
+  const uint64_t segment_id = extent.segment_id();
+  while (!active_segment_ids_.insert(segment_id).second) co_await segment_ended_.Wait();
+  const absl::Cleanup end_segment = [&] {
+    active_segment_ids_.erase(segment_id);
+    segment_ended_.NotifyAll();
+  };
+  const auto intact = intact_lengths_.find(segment_id);
+  if (intact != intact_lengths_.end() &&
+      extent.segment_offset() + extent.length() <= intact->second) {
+    co_return {};
+  }
+  uint64_t intact_length = 0;
+  std::vector<std::string> damage = co_await VerifySegment(extent, intact_length);
+  if (intact_lengths_.size() >= kMaxIntactSegmentCount) intact_lengths_.clear();
+  if (damage.empty()) intact_lengths_[segment_id] = intact_length;
+  co_return damage;
+}
+
+Task<std::vector<std::string>> ReplicaVerifier::VerifySegment(const pb::Extent& extent,
+                                                              uint64_t& intact_length) {
   const Semaphore::Permit permit = co_await segment_permits_.Acquire();
   const SegmentId segment_id{extent.segment_id()};
   pb::StripeLocation stripe;
@@ -56,18 +77,21 @@ Task<std::vector<std::string>> ReplicaVerifier::FindDamage(const pb::Extent& ext
       stripe = location->stripe;
     }
     if (damage) break;
+    intact_length = stripe.source_length();
     damage = co_await (stripe.stripe_id() != 0 ? FindStripeDamage(extent, stripe)
-                                               : FindReplicaDamage(extent));
+                                               : FindReplicaDamage(extent, intact_length));
   }
   co_return *std::move(damage);
 }
 
-Task<std::vector<std::string>> ReplicaVerifier::FindReplicaDamage(const pb::Extent& extent) {
+Task<std::vector<std::string>> ReplicaVerifier::FindReplicaDamage(const pb::Extent& extent,
+                                                                  uint64_t& intact_length) {
   if (map_.FindGroup(GroupId{extent.group_id()}) == nullptr)
     co_return DescribeMissingGroup(extent, extent.group_id());
   const ReplicaGroup group = *map_.FindGroup(GroupId{extent.group_id()});
   Findings findings;
   const std::vector<ReplicaState> states = co_await VerifyMembers(group, extent, findings);
+  intact_length = findings.min_length.value_or(0);
   if (std::cmp_less(std::ranges::count(states, ReplicaState::kPending), kReplicaCount))
     co_return findings.damage;
   for (const NodeId node_id : group.former_node_ids) {
@@ -194,6 +218,7 @@ Task<Result<ReplicaVerifier::ReplicaState>> ReplicaVerifier::QueryReplica(const 
     }
     if (replica.length() >= required_length) {
       report_.verified_replica_bytes += replica.length();
+      findings.min_length = std::min(findings.min_length.value_or(UINT64_MAX), replica.length());
       const uint32_t checksum =
           findings.is_coded ? replica.header_checksum() : replica.content_checksum();
       findings.node_names_by_checksum[checksum].push_back(node.name());

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
 #include <map>
 #include <set>
 
@@ -23,10 +25,12 @@ class ReplicaVerifier {
   // on a node that is still copying the group is no damage, provided that an intact one exists.
   // Also reports replicas that are intact but have different content. For a coded segment, it
   // checks the fragments in the same way, and recomputes the parity of one random range.
+  // A segment that it has recently found intact up to the end of `extent` is not read again.
   Task<std::vector<std::string>> FindDamage(const pb::Extent& extent);
 
  private:
   static constexpr uint64_t kMaxConcurrentSegmentCount = 64;
+  static constexpr size_t kMaxIntactSegmentCount = 262144;
 
   enum class ReplicaState : uint8_t { kIntact, kPending, kDamaged, kUnavailable };
 
@@ -34,9 +38,13 @@ class ReplicaVerifier {
     bool is_coded = false;
     std::vector<std::string> damage;
     std::map<uint32_t, std::vector<std::string>> node_names_by_checksum;  // Of intact replicas.
+    std::optional<uint64_t> min_length;                                   // Of intact replicas.
   };
 
-  Task<std::vector<std::string>> FindReplicaDamage(const pb::Extent& extent);
+  // Each sets `intact_length`, up to which the segment is intact if there is no damage.
+  Task<std::vector<std::string>> VerifySegment(const pb::Extent& extent, uint64_t& intact_length);
+  Task<std::vector<std::string>> FindReplicaDamage(const pb::Extent& extent,
+                                                   uint64_t& intact_length);
   Task<std::vector<std::string>> FindStripeDamage(const pb::Extent& extent,
                                                   const pb::StripeLocation& stripe);
   // Verifies `extent` on each member, under that member's storage id.
@@ -55,6 +63,9 @@ class ReplicaVerifier {
   FsckReport& report_;
   Semaphore segment_permits_{kMaxConcurrentSegmentCount};
   std::set<NodeId> unavailable_nodes_;
+  absl::flat_hash_map<uint64_t, uint64_t> intact_lengths_;  // By segment id.
+  std::set<uint64_t> active_segment_ids_;
+  Condition segment_ended_;
 };
 
 }  // namespace epochfs

@@ -8,20 +8,7 @@
 namespace epochfs {
 namespace {
 
-class UndoRowTest : public testing::Test, public SnapshotFixture {
- protected:
-  // Gives the file `count` extents of one byte.
-  void WriteFragments(const std::string& path, uint64_t count) {
-    const FileHandle file = OpenForWriting(path);
-    auto indexes = std::views::iota(uint64_t{0}, count);
-    EXPECT_OK(RunTask(ForEachConcurrently(indexes, 32, [&](uint64_t index) -> Task<Status> {
-      CO_RETURN_IF_ERROR(co_await writer().Write(
-          file, 2 * index, Bytes::FromString(std::string(1, 'a' + (index % 26)))));
-      co_return {};
-    })));
-    EXPECT_OK(writer().Close(file));
-  }
-};
+class UndoRowTest : public testing::Test, public SnapshotFixture {};
 
 TEST_F(UndoRowTest, PreservesFilesWithManyExtentsThroughEachKindOfRemoval) {
   for (const char* path : {"/a/shortened", "/a/emptied", "/b/punched", "/b/unlinked"})
@@ -34,6 +21,14 @@ TEST_F(UndoRowTest, PreservesFilesWithManyExtentsThroughEachKindOfRemoval) {
   EXPECT_GT(simulator().GetTracePointCount("deletion.extent_page_purged"), 0);
   EXPECT_EQ(ReadSnapshot("s"), expected);
   ExpectAllSpaceReturns();
+}
+
+TEST_F(UndoRowTest, FsckReadsEachSegmentOfAFragmentedFileOnce) {
+  WriteFragments("/a/file", 3000);
+  const uint64_t live_bytes = RunFsck().verified_replica_bytes;
+  CreateSnapshot("s");
+  ExpectSuccess({UnlinkPath("/a/file")});
+  EXPECT_EQ(WaitAndCheck().verified_replica_bytes, live_bytes);
 }
 
 TEST_F(UndoRowTest, PreservesAFileThatIsUnlinkedWhileOpenAndThenOverwritten) {
