@@ -12,6 +12,7 @@ constexpr Partition kPendingPartition{Table::kDeletionQueue, 1};
 constexpr size_t kExtentsPerTransaction = 1024;
 constexpr size_t kMaxCachedCountCount = 4096;
 constexpr Duration kPurgePollInterval = 20ms;
+constexpr Duration kRetryDelay = 1s;
 
 }  // namespace
 
@@ -29,6 +30,11 @@ Status ExtentPurger::HideLargeRange(Transaction& transaction, pb::StoredInode& i
       ListExtents(transaction, content, count.end_offset, end_offset, kExtentsPerTransaction));
   if (is_first_page && extents.size() < kExtentsPerTransaction) return {};
   if (content.has_removed_range()) {
+    if (refused_ids_.contains(inode_id)) {
+      return MakeError(ErrorCode::kNoSpace,
+                       "inode={} has removed extents that a snapshot has no space to preserve",
+                       inode_id);
+    }
     return transaction.RetryAfter(shard_.runtime.Sleep(kPurgePollInterval));
   }
   for (const pb::Extent& extent : extents) {
@@ -69,17 +75,31 @@ Task<> ExtentPurger::Run() {
                                            pending_ids_.insert(InodeId{DecodeKey(key)});
                                            return Status{};
                                          });
+  TimePoint retry_time = shard_.runtime.GetTime();
   while (true) {
     if (!status) {
       LOG(kError, "shard={} cannot purge extents: {}", shard_.shard_id, status.error().message);
-      co_await shard_.runtime.Sleep(1s);
+      co_await shard_.runtime.Sleep(kRetryDelay);
     }
     while (pending_ids_.empty()) co_await file_added_.Wait();
     status = {};
+    // Refused files must not delay the others, whose purge may free the space.
+    if (refused_ids_.size() == pending_ids_.size())
+      co_await shard_.runtime.WaitUntil(file_added_, retry_time);
+    const bool is_retry_due = shard_.runtime.GetTime() >= retry_time;
+    if (is_retry_due) retry_time = shard_.runtime.GetDeadline(kRetryDelay);
     // The files take turns, because a writer may be waiting for each.
     for (const InodeId inode_id : std::vector(pending_ids_.begin(), pending_ids_.end())) {
+      if (!is_retry_due && refused_ids_.contains(inode_id)) continue;
       const Status result = co_await shard_.store.Execute(
           [&](Transaction& transaction) { return PurgePage(transaction, inode_id); });
+      if (HasErrorCode(result, ErrorCode::kNoSpace)) {
+        if (refused_ids_.insert(inode_id).second)
+          LOG(kWarning, "cannot purge extents of inode={}: {}", inode_id, result.error().message);
+        shard_.runtime.ReachTracePoint("deletion.extent_page_refused");
+        continue;
+      }
+      refused_ids_.erase(inode_id);
       if (!result) status = result;
       shard_.runtime.ReachTracePoint("deletion.extent_page_purged");
     }

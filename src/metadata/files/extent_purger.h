@@ -17,7 +17,8 @@ class ExtentPurger {
 
   // If [begin_offset, end_offset) has many extents, hides those that lie wholly inside it, and
   // subtracts them from allocated_bytes. Fails with kRetry until they are counted, and while an
-  // earlier range is hidden. Call it before any other change of `inode`.
+  // earlier range is hidden; with kNoSpace if that range's undo rows do not fit. Call it before any
+  // other change of `inode`.
   Status HideLargeRange(Transaction& transaction, pb::StoredInode& inode, uint64_t begin_offset,
                         uint64_t end_offset);
   // Fails with kRetry while `extent` overlaps the removed_range of `content`.
@@ -47,6 +48,8 @@ class ExtentPurger {
   // Only a cache, so a transaction that is retried may change it.
   absl::btree_map<CountKey, PartialCount> counts_;
   absl::btree_set<InodeId> pending_ids_;
+  // The pending files whose last page was refused for lack of space.
+  absl::btree_set<InodeId> refused_ids_;
   Condition file_added_;
 };
 

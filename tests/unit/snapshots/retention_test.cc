@@ -273,6 +273,21 @@ class RefusedCheckpointTest : public testing::Test, public SnapshotFixture {
     }
   }
 
+  void UnlinkUntilRefused() {
+    // A compaction of the journal ends the first refusals.
+    for (int refusal_count = 0; refusal_count < 10;) {
+      ASSERT_GT(paths.size(), 1);
+      if (const int error = Execute(UnlinkPath(paths.back())); error != 0) {
+        ASSERT_EQ(error, ENOSPC);
+        ++refusal_count;
+        simulator().RunFor(5s);
+      } else {
+        paths.pop_back();
+        refusal_count = 0;
+      }
+    }
+  }
+
   std::vector<std::string> paths;
 };
 
@@ -286,18 +301,7 @@ TEST_F(RefusedCheckpointTest, RemovalsThatPreserveRowsLeaveSpaceToDeleteTheSnaps
   // The file's extent rows are deleted, and so preserved, only after it is closed.
   ExpectSuccess({UnlinkPath("/c/fragmented")});
   FillNodesAndFailTwo();
-  // A compaction of the journal ends the first refusals.
-  for (int refusal_count = 0; refusal_count < 10;) {
-    ASSERT_GT(paths.size(), 1);
-    if (const int error = Execute(UnlinkPath(paths.back())); error != 0) {
-      ASSERT_EQ(error, ENOSPC);
-      ++refusal_count;
-      simulator().RunFor(5s);
-    } else {
-      paths.pop_back();
-      refusal_count = 0;
-    }
-  }
+  ASSERT_NO_FATAL_FAILURE(UnlinkUntilRefused());
   ASSERT_OK(writer().Close(file));
   RunUntilTracePoint("deletion.partition_refused");
   EXPECT_EQ(ReadContent("/.snapshots/s/a/file-0"), "data");
@@ -312,6 +316,28 @@ TEST_F(RefusedCheckpointTest, RemovalsThatPreserveRowsLeaveSpaceToDeleteTheSnaps
   EXPECT_THAT(ListProblemCodes(), testing::IsEmpty());
   WriteContent("/a/new", MakeContent('a'));
   CreateSnapshot("new");
+}
+
+TEST_F(RefusedCheckpointTest, RemovalBehindARefusedPurgeFailsInsteadOfWaiting) {
+  ASSERT_OK(RunTask(feed_client().DeregisterConsumer(kConsumerName)));
+  WriteFragments("/c/fragmented", 3000);
+  CreateFilesWithLargeXattrs();
+  simulator().RunFor(1min);
+  ASSERT_OK(RunTask(admin().CreateSnapshot("s")));
+  // The inode then has its undo row, so only the purge needs more of them.
+  ExpectSuccess({SetAttributes("/c/fragmented", "mode: 0600")});
+  FillNodesAndFailTwo();
+  ASSERT_NO_FATAL_FAILURE(UnlinkUntilRefused());
+  ExpectSuccess({SetAttributes("/c/fragmented", "size: 3000")});
+
+  const PathOperation truncation = SetAttributes("/c/fragmented", "size: 2");
+  const auto result = StartTask(ExecuteOperation(writer(), {}, truncation));
+  simulator().RunFor(10s);
+  ASSERT_TRUE(result->has_value());
+  EXPECT_ERROR(**result, ErrorCode::kNoSpace);
+  DeleteSnapshot("s");
+  simulator().RunFor(5s);
+  ExpectSuccess({truncation});
 }
 
 // No pool is full, and the removals journal too little to make a checkpoint due.
