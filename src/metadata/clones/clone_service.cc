@@ -121,6 +121,8 @@ Result<bool> CloneService::CanReplaceRange(Transaction& transaction, RequestCont
   pb::Extent range;
   range.set_offset(request.offset());
   range.set_length(request.length());
+  // Without space, the purge may be refused, and then the wait for it would not end.
+  if (inode.content().has_removed_range()) RETURN_IF_ERROR(transaction.ReserveSpace());
   RETURN_IF_ERROR(
       ExtentPurger::CheckInsertable(shard_.runtime, transaction, inode.content(), range));
   ASSIGN_OR_RETURN(const auto old_extents, ListExtents(transaction, inode.content(), range.offset(),
@@ -128,23 +130,20 @@ Result<bool> CloneService::CanReplaceRange(Transaction& transaction, RequestCont
   return old_extents.size() < kMaxCloneExtentCount;
 }
 
-Result<uint64_t> CloneService::ShareSegments(Transaction& transaction, const Clone& clone) {
+Result<uint64_t> CloneService::ShareSegments(Transaction& transaction, const Clone& clone,
+                                             const SegmentShares& unheld_shares) {
   ASSIGN_OR_RETURN(const SegmentShares local_shares,
                    SelectShares(clone.local_shares, [&](const pb::SegmentShare& share) {
                      return services_.authority.TryShare(transaction, shard_.shard_id, share);
                    }));
-  // Loads the rows in one batch.
-  RETURN_IF_ERROR(SelectShares(clone.foreign_shares, [&](const auto& share) -> Result<bool> {
-    RETURN_IF_ERROR(FindUsageRow(transaction, GetSegmentId(share)));
-    return false;
-  }));
-  absl::flat_hash_set<uint64_t> local_ids;
-  for (const pb::SegmentShare& share : local_shares) local_ids.insert(share.segment_id());
+  absl::flat_hash_set<uint64_t> shared_ids;
+  for (const pb::SegmentShare& share : local_shares) shared_ids.insert(share.segment_id());
+  for (const pb::SegmentShare& share : clone.foreign_shares) shared_ids.insert(share.segment_id());
+  for (const pb::SegmentShare& share : unheld_shares) {
+    if (!clone.claim.HasSegment(GetSegmentId(share))) shared_ids.erase(share.segment_id());
+  }
   for (const pb::Extent& extent : clone.request.extents()) {
-    if (!local_ids.contains(extent.segment_id()) &&
-        !clone.claim.HasSegment(SegmentId{extent.segment_id()})) {
-      return extent.offset();
-    }
+    if (!shared_ids.contains(extent.segment_id())) return extent.offset();
   }
   return clone.request.offset() + clone.request.length();
 }
@@ -190,10 +189,12 @@ Status CloneService::RunClone(Transaction& transaction, RequestContext& context,
   *response.mutable_header()->add_changed_inodes() = inode.attributes();
   ASSIGN_OR_RETURN(const bool can_replace, CanReplaceRange(transaction, context, request, inode));
   if (!can_replace) return {};
-  if (!clone.foreign_shares.empty() && !clone.claim.is_current())
-    return transaction.RetryAfter(clone.claim.Acquire(clone.foreign_shares));
+  ASSIGN_OR_RETURN(SegmentShares unheld_shares,
+                   ShareHolder::SelectUnheldShares(transaction, clone.foreign_shares));
+  if (!clone.claim.HasRequested(unheld_shares))
+    return transaction.RetryAfter(clone.claim.Acquire(std::move(unheld_shares)));
   RETURN_IF_ERROR(transaction.ReserveSpace());  // Any write record would be admitted.
-  ASSIGN_OR_RETURN(const uint64_t end_offset, ShareSegments(transaction, clone));
+  ASSIGN_OR_RETURN(const uint64_t end_offset, ShareSegments(transaction, clone, unheld_shares));
   if (end_offset == request.offset()) {
     shard_.runtime.ReachTracePoint("clone.refused");
     return {};

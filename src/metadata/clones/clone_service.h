@@ -45,7 +45,8 @@ class CloneService {
   Result<bool> CanReplaceRange(Transaction& transaction, RequestContext& context,
                                const pb::CloneRangeRequest& request, const pb::StoredInode& inode);
   // Returns the offset of the first extent whose segment cannot be shared, or the range's end.
-  Result<uint64_t> ShareSegments(Transaction& transaction, const Clone& clone);
+  Result<uint64_t> ShareSegments(Transaction& transaction, const Clone& clone,
+                                 const SegmentShares& unheld_shares);
   Status ReplaceRange(Transaction& transaction, Clone& clone, uint64_t end_offset,
                       pb::StoredInode& inode);
 

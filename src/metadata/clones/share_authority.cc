@@ -8,6 +8,7 @@ namespace {
 
 constexpr Duration kAuditInterval = 5min;
 constexpr Duration kAuditPageInterval = 1s;
+constexpr size_t kMaxReleasedTokenCount = 65536;
 
 // Changes usage rows on behalf of no file.
 class RowEditor {
@@ -55,8 +56,10 @@ ShareAuthority::SharesResult ShareAuthority::ShareSegments(CallContext& /*call*/
   CO_RETURN_IF_ERROR(co_await shard_.store.Execute([&](Transaction& transaction) -> Status {
     RETURN_IF_ERROR(shard_.RequireFeatureLevel(transaction, FeatureLevel::kLevel2, "clones"));
     RETURN_IF_ERROR(transaction.ReserveSpace());
-    const auto try_share = [&](const pb::SegmentShare& share) {
-      return TryShare(transaction, ShardId{request.sender_shard()}, share);
+    const ShardId holder{request.sender_shard()};
+    const auto try_share = [&](const pb::SegmentShare& share) -> Result<bool> {
+      if (released_tokens_.contains({holder, share.token()})) return false;
+      return TryShare(transaction, holder, share);
     };
     ASSIGN_OR_RETURN(*response.mutable_shares(), SelectShares(request.shares(), try_share));
     for (pb::SegmentShare& share : *response.mutable_shares()) {
@@ -70,21 +73,31 @@ ShareAuthority::SharesResult ShareAuthority::ShareSegments(CallContext& /*call*/
 }
 
 Task<Status> ShareAuthority::Release(ShardId holder, const SegmentShares& shares) {
-  const auto release = [&](Transaction& transaction,
-                           const pb::SegmentShare& share) -> Result<bool> {
-    RowEditor editor(transaction, deletions_);
-    ASSIGN_OR_RETURN(pb::SegmentUsage * usage, editor.ledger().FindUsage(GetSegmentId(share)));
-    if (usage == nullptr) return false;
-    RemoveShareToken(transaction, *usage, holder, share.token());
+  co_return co_await shard_.store.Execute([&](Transaction& transaction) -> Status {
+    RowEditor editor(transaction, deletions_);  // Writes a row once for all of its tokens.
+    RETURN_IF_ERROR(SelectShares(shares, [&](const pb::SegmentShare& share) -> Result<bool> {
+      ASSIGN_OR_RETURN(pb::SegmentUsage * usage, editor.ledger().FindUsage(GetSegmentId(share)));
+      if (usage != nullptr) RemoveShareToken(transaction, *usage, holder, share.token());
+      return false;
+    }));
     editor.FlushChanges();
-    return false;
-  };
-  CO_RETURN_IF_ERROR(co_await SelectShares(shard_.store, shares, release));
-  co_return {};
+    return {};
+  });
+}
+
+void ShareAuthority::RecordReleasedTokens(ShardId holder, const SegmentShares& shares) {
+  for (const pb::SegmentShare& share : shares) {
+    if (!released_tokens_.emplace(holder, share.token()).second) continue;
+    release_order_.emplace_back(holder, share.token());
+    if (release_order_.size() <= kMaxReleasedTokenCount) continue;
+    released_tokens_.erase(release_order_.front());
+    release_order_.pop_front();
+  }
 }
 
 ShareAuthority::SharesResult ShareAuthority::ReleaseSegments(CallContext& /*call*/,
                                                              const pb::SharesRequest& request) {
+  RecordReleasedTokens(ShardId{request.sender_shard()}, request.shares());
   CO_RETURN_IF_ERROR(co_await Release(ShardId{request.sender_shard()}, request.shares()));
   shard_.runtime.ReachTracePoint("clone.released");
   co_return {};
@@ -152,7 +165,9 @@ Task<Status> ShareAuthority::RemoveDeniedTokens(ShardId holder) {
 
 Task<> ShareAuthority::RunAudits() {
   while (true) {
-    co_await shard_.runtime.Sleep(kAuditInterval);
+    // The schedule follows the wall clock, so that a failover does not restart the interval.
+    co_await shard_.runtime.Sleep(kAuditInterval -
+                                  Duration(shard_.runtime.GetWallTimeNs()) % kAuditInterval);
     for (uint32_t holder = 0; holder < shard_.map().shard_count(); ++holder) {
       if (const Status status = co_await RemoveDeniedTokens(ShardId{holder}); !status) {
         LOG(kInfo, "shard={} cannot check the tokens of shard={}: {}", shard_.shard_id, holder,

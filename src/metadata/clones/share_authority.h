@@ -1,5 +1,9 @@
 #pragma once
 
+#include <absl/container/flat_hash_set.h>
+
+#include <deque>
+
 #include "metadata/clones/segment_shares.h"
 #include "metadata/files/deletion_queue.h"
 #include "shard/shard_router.h"
@@ -34,10 +38,15 @@ class ShareAuthority {
   SharesResult FindMissingShares(CallContext& call, const pb::SharesRequest& request);
 
   Task<Status> Release(ShardId holder, const SegmentShares& shares);
+  void RecordReleasedTokens(ShardId holder, const SegmentShares& shares);
 
   const ShardContext& shard_;
   InodeTable& inodes_;
   DeletionQueue& deletions_;
+  // The latest tokens that holders have released. A holder sends no request for such a token, so
+  // one that still arrives or waits has been abandoned.
+  absl::flat_hash_set<std::pair<ShardId, uint64_t>> released_tokens_;
+  std::deque<std::pair<ShardId, uint64_t>> release_order_;
 };
 
 }  // namespace epochfs

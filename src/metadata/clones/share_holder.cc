@@ -1,5 +1,7 @@
 #include "metadata/clones/share_holder.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include "metadata/files/segment_ledger.h"
 
 namespace epochfs {
@@ -15,6 +17,22 @@ SegmentId GetEndSegmentId(ShardId authority) {
 
 Task<> ShareHolder::Claim::Acquire(SegmentShares shares) {
   const ShardContext& shard = holder_.shard_;
+  if (!wait_deadline_) wait_deadline_ = shard.runtime.GetDeadline(kShareCallTimeout);
+  if (shard.runtime.GetTime() < *wait_deadline_ &&
+      std::ranges::any_of(shares, [this](const pb::SegmentShare& share) {
+        return holder_.acquiring_ids_.contains(GetSegmentId(share));
+      })) {
+    co_await shard.runtime.WaitUntil(holder_.acquisition_ended_, *wait_deadline_);
+    co_return;
+  }
+  requested_ids_.clear();
+  for (const pb::SegmentShare& share : shares) requested_ids_.insert(GetSegmentId(share));
+  holder_.acquiring_ids_.insert(requested_ids_.begin(), requested_ids_.end());
+  const absl::Cleanup end_acquisition = [this] {
+    for (const SegmentId segment_id : requested_ids_)
+      holder_.acquiring_ids_.erase(holder_.acquiring_ids_.find(segment_id));
+    holder_.acquisition_ended_.NotifyAll();
+  };
   holder_.active_tokens_.erase(std::exchange(token_, 0));
   segment_lengths_.clear();
   listing_count_ = holder_.listing_count_;
@@ -47,6 +65,12 @@ Task<> ShareHolder::Claim::Acquire(SegmentShares shares) {
   shard.runtime.ReachTracePoint("clone.claimed");
 }
 
+bool ShareHolder::Claim::HasRequested(const SegmentShares& shares) const {
+  return std::ranges::all_of(shares, [this](const pb::SegmentShare& share) {
+    return listing_count_ == holder_.listing_count_ && requested_ids_.contains(GetSegmentId(share));
+  });
+}
+
 void ShareHolder::Claim::Adopt(Transaction& transaction, pb::SegmentUsage& usage) const {
   usage.set_own_token(token_);
   usage.set_was_shared(true);
@@ -58,6 +82,15 @@ void ShareHolder::RegisterMethods(const ShardRoutes<ShareHolder>& routes) {
   routes.Add(kFindDeniedShares, &ShareHolder::FindDeniedShares);
   routes.Add(kListShares, &ShareHolder::ListShares);
   routes.Add(kCheckShares, &ShareHolder::CheckShares);
+}
+
+Result<SegmentShares> ShareHolder::SelectUnheldShares(Transaction& transaction,
+                                                      const SegmentShares& shares) {
+  return SelectShares(shares, [&](const pb::SegmentShare& share) -> Result<bool> {
+    ASSIGN_OR_RETURN(const auto usage, FindUsageRow(transaction, GetSegmentId(share)));
+    return !usage || usage->own_token() == 0 || usage->group_id() != share.group_id() ||
+           usage->committed_length() < share.end_offset();
+  });
 }
 
 Result<bool> ShareHolder::IsHeld(Transaction& transaction, const pb::SegmentShare& share) const {

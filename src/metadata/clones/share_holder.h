@@ -19,11 +19,15 @@ class ShareHolder {
     Claim(const Claim&) = delete;
     ~Claim() { holder_.active_tokens_.erase(token_); }
 
-    // Asks the authorities for `shares`, with a new token. Any failure is a refusal.
+    // Asks the authorities for `shares`, with a new token. Any failure is a refusal. While another
+    // claim asks for one of them, it only waits, because that claim's rows make a token needless.
     Task<> Acquire(SegmentShares shares);
-    // False before Acquire, and after a rollback of an authority may have lost the tokens.
-    bool is_current() const { return listing_count_ == holder_.listing_count_; }
-    bool HasSegment(SegmentId segment_id) const { return segment_lengths_.contains(segment_id); }
+    // Whether Acquire has asked for all of `shares`, and no rollback of an authority may have lost
+    // the tokens since.
+    bool HasRequested(const SegmentShares& shares) const;
+    bool HasSegment(SegmentId segment_id) const {
+      return listing_count_ == holder_.listing_count_ && segment_lengths_.contains(segment_id);
+    }
     // Gives the token and the segment's length to the new `usage` row of such a segment.
     void Adopt(Transaction& transaction, pb::SegmentUsage& usage) const;
 
@@ -31,12 +35,17 @@ class ShareHolder {
     ShareHolder& holder_;
     uint64_t token_ = 0;
     std::optional<uint64_t> listing_count_;
+    std::optional<TimePoint> wait_deadline_;
+    absl::btree_set<SegmentId> requested_ids_;
     absl::btree_map<SegmentId, uint64_t> segment_lengths_;  // Of the accepted shares.
   };
 
   explicit ShareHolder(const ShardContext& shard) : shard_(shard) {}
 
   static void RegisterMethods(const ShardRoutes<ShareHolder>& routes);
+  // Returns those of `shares` that no row with a token covers, and that therefore need a claim.
+  static Result<SegmentShares> SelectUnheldShares(Transaction& transaction,
+                                                  const SegmentShares& shares);
   // See pb::ListSharesRequest.
   Task<Result<pb::SharePage>> ReadPage(SegmentId begin_segment_id);
   // Sends the pending releases until it is cancelled.
@@ -53,8 +62,10 @@ class ShareHolder {
   Task<Status> SendReleases(SegmentShares shares);
 
   const ShardContext& shard_;
-  absl::btree_set<uint64_t> active_tokens_;  // Of the existing claims.
-  uint64_t listing_count_ = 0;               // Of kListShares requests.
+  absl::btree_set<uint64_t> active_tokens_;        // Of the existing claims.
+  uint64_t listing_count_ = 0;                     // Of kListShares requests.
+  absl::btree_multiset<SegmentId> acquiring_ids_;  // Of the Acquire calls that await a response.
+  Condition acquisition_ended_;
 };
 
 }  // namespace epochfs

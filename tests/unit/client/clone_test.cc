@@ -195,10 +195,52 @@ TEST_F(CloneTest, SourceThatIsDeletedAfterItsMappingIsNotShared) {
   EXPECT_EQ(ReadFromStorage("/b/copy"), "new");
 }
 
+TEST_F(CloneTest, ConcurrentClonesToOneShardTakeOneToken) {
+  simulator().RunFor(1s);  // The source's stream ends.
+  std::vector<Task<Result<uint64_t>>> clones;
+  clones.reserve(40);
+  for (int index = 0; index < 40; ++index)
+    clones.push_back(CloneFile(DrawClient(), "/a/source", fmt::format("/b/copy-{}", index)));
+  for (const Result<uint64_t>& byte_count : simulator().Run(WaitForAll(std::move(clones))))
+    EXPECT_EQ(byte_count, content_.size());
+  EXPECT_EQ(simulator().GetTracePointCount("clone.shared"), 1);
+  RemoveAndWait("/a/source");
+  for (int index = 1; index < 40; ++index)
+    ExpectSuccess({UnlinkPath(fmt::format("/b/copy-{}", index))});
+  simulator().RunFor(kDeletionDelay);
+  EXPECT_EQ(ReadFromStorage("/b/copy-0"), content_);
+  RemoveAndWait("/b/copy-0");
+  EXPECT_EQ(GetUsedBytes(), 0);
+}
+
+TEST_F(CloneTest, ShareAfterItsReleaseIsRefused) {
+  Clone("/a/source", "/b/copy");
+  const pb::SharesRequest request = GetShareRequest("/a/source");
+  RemoveAndWait("/b/copy");
+  EXPECT_EQ(CallAs(Role::kServer, GetShardOf("/a"), kShareSegments, request)->shares_size(), 0);
+  RemoveAndWait("/a/source");
+  EXPECT_EQ(GetUsedBytes(), 0);
+}
+
+TEST_F(CloneTest, FailoversDoNotPostponeTheAudit) {
+  Clone("/a/source", "/b/copy");
+  pb::SharesRequest request = GetShareRequest("/a/source");
+  request.mutable_shares(0)->set_token(request.shares(0).token() + 1);
+  EXPECT_EQ(CallAs(Role::kServer, GetShardOf("/a"), kShareSegments, request)->shares_size(), 1);
+  ExpectSuccess({UnlinkPath("/a/source"), UnlinkPath("/b/copy")});
+  for (int failover_count = 0; failover_count < 3; ++failover_count) {
+    GetServer("/a").Restart();
+    simulator().RunFor(2min);
+  }
+  EXPECT_EQ(GetUsedBytes(), 0);
+}
+
 TEST_F(CloneTest, DuplicateShareAfterItsReleaseIsRemoved) {
   Clone("/a/source", "/b/copy");
   const pb::SharesRequest request = GetShareRequest("/a/source");
   RemoveAndWait("/b/copy");
+  GetServer("/a").Restart();  // The successor does not know of the release.
+  simulator().RunFor(10s);
   EXPECT_EQ(CallAs(Role::kServer, GetShardOf("/a"), kShareSegments, request)->shares_size(), 1);
   RemoveAndWait("/a/source");
   EXPECT_GT(GetUsedBytes(), 0);
