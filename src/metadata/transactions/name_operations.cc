@@ -69,7 +69,7 @@ Status CheckMayAdd(const pb::Credentials& caller, const ResolvedName& entry) {
 Result<uint64_t> FindEnclosingQuota(OperationPlan& plan, InodeId directory) {
   absl::flat_hash_set<InodeId> visited;  // Stale state of other shards may contain a cycle.
   while (directory != InodeId{} && visited.insert(directory).second) {
-    ASSIGN_OR_RETURN(const pb::StoredInode inode, plan.ReadInode(directory));
+    ASSIGN_OR_RETURN(const pb::StoredInode inode, plan.ReadAncestor(directory, visited.size() - 1));
     if (IsQuotaRoot(inode)) return inode.quota_id();
     directory = InodeId{inode.attributes().parent()};
   }
@@ -138,7 +138,7 @@ Status CheckNotAncestor(OperationPlan& plan, const ResolvedName& entry, InodeId 
     if (current == entry.inode_id() || !visited.insert(current).second) {
       return MakeNameError(error_code, entry, fmt::format("contains directory={}", directory));
     }
-    ASSIGN_OR_RETURN(const pb::StoredInode inode, plan.ReadInode(current));
+    ASSIGN_OR_RETURN(const pb::StoredInode inode, plan.ReadAncestor(current, visited.size() - 1));
     current = InodeId{inode.attributes().parent()};
   }
   return {};

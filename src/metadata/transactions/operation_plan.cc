@@ -41,6 +41,18 @@ Result<std::optional<pb::StoredInode>> OperationPlan::FindInode(InodeId inode_id
   return inode;
 }
 
+Result<pb::StoredInode> OperationPlan::ReadAncestor(InodeId directory, size_t visited_count) {
+  constexpr size_t kMinPrefetchCount = 64;
+  if (visited_count >= kMaxAncestorWalkLength) {
+    return MakeError(ErrorCode::kNameTooLong,
+                     "the operation is more than {} levels below directory={}",
+                     kMaxAncestorWalkLength, directory);
+  }
+  Result<pb::StoredInode> inode = ReadInode(directory);
+  if (visited_count < kMinPrefetchCount || !HasErrorCode(inode, ErrorCode::kRetry)) return inode;
+  return remote_state_.RetryAfterPrefetch(transaction_, directory, visited_count);
+}
+
 Result<pb::EntryTarget> OperationPlan::ReadEntry(const pb::StoredInode& directory,
                                                  std::string_view name) {
   const InodeId parent{directory.attributes().inode()};

@@ -17,6 +17,8 @@ std::unexpected<Error> MakeRemovedInodeError(InodeId inode_id);
 class OperationPlan {
  public:
   using RemoteSteps = std::map<ShardId, pb::ShardSteps>;
+  // Each directory becomes a step, which one transaction reads and locks.
+  static constexpr size_t kMaxAncestorWalkLength = 100'000;
 
   OperationPlan(Transaction& transaction, ShardId shard_id, InodeTable& inodes,
                 RemoteState& remote_state)
@@ -30,6 +32,10 @@ class OperationPlan {
   // The same, but returns nullopt, and the plan then requires that the inode does not exist.
   Result<std::optional<pb::StoredInode>> FindInode(InodeId inode_id,
                                                    std::string_view next_name = {});
+  // ReadInode for a walk toward the root that has read `visited_count` directories. Each retry
+  // repeats the plan, so it at least doubles the progress of a long walk. Fails with kNameTooLong
+  // after kMaxAncestorWalkLength directories.
+  Result<pb::StoredInode> ReadAncestor(InodeId directory, size_t visited_count);
   // `directory` is a result of ReadInode. Fails with kMoved if it has given `name` away.
   Result<pb::EntryTarget> ReadEntry(const pb::StoredInode& directory, std::string_view name);
   // Reads the other partitions of `directory`, and passes each with its split to `visitor`.

@@ -26,6 +26,23 @@ Result<pb::EntryTarget> RemoteState::FindEntry(Transaction& transaction, InodeId
   return RetryAfterFetch(transaction, parent, name);
 }
 
+std::unexpected<Error> RemoteState::RetryAfterPrefetch(Transaction& transaction, InodeId directory,
+                                                       size_t count) {
+  is_fetching_ = true;
+  return transaction.RetryAfter(PrefetchAncestors(directory, count));
+}
+
+Task<> RemoteState::PrefetchAncestors(InodeId directory, size_t count) {
+  is_fetching_ = false;
+  for (; count > 0 && directory != InodeId{}; --count) {
+    if (!inodes_.contains(directory)) co_await Fetch(directory, /*name=*/{});
+    if (!fetch_status_) break;
+    const std::optional<pb::StoredInode>& inode = inodes_.at(directory);
+    if (!inode || directory == kRootInodeId) break;
+    directory = InodeId{inode->attributes().parent()};
+  }
+}
+
 void RemoteState::Clear() {
   inodes_.clear();
   entries_.clear();
@@ -34,6 +51,7 @@ void RemoteState::Clear() {
 std::unexpected<Error> RemoteState::RetryAfterFetch(Transaction& transaction, InodeId inode_id,
                                                     std::string_view name) {
   if (!fetch_status_) return std::unexpected(fetch_status_.error());
+  context_.runtime.ReachTracePoint("transaction.state_awaited");
   is_fetching_ = true;
   return transaction.RetryAfter(Fetch(inode_id, std::string(name)));
 }

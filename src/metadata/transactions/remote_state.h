@@ -20,6 +20,10 @@ class RemoteState {
                                                    std::string_view prefetched_name);
   Result<pb::EntryTarget> FindEntry(Transaction& transaction, InodeId parent,
                                     std::string_view name);
+  // Makes the body's next run wait until about `count` directories from `directory` upward are at
+  // hand: those of other shards here, and this shard's in its cache.
+  std::unexpected<Error> RetryAfterPrefetch(Transaction& transaction, InodeId directory,
+                                            size_t count);
   void Clear();
 
   // Whether the latest run of the transaction body ended to wait for a fetch.
@@ -29,6 +33,7 @@ class RemoteState {
   std::unexpected<Error> RetryAfterFetch(Transaction& transaction, InodeId inode_id,
                                          std::string_view name);
   Task<> Fetch(InodeId inode_id, std::string name);
+  Task<> PrefetchAncestors(InodeId directory, size_t count);
 
   const ShardContext& context_;
   std::map<InodeId, std::optional<pb::StoredInode>> inodes_;
