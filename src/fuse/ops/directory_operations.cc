@@ -1,27 +1,13 @@
-#include <algorithm>
-#include <span>
-
 #include "client/snapshots/node_queries.h"
+#include "fuse/ops/listing_page.h"
 #include "fuse/ops/operations.h"
 #include "protocol/permissions.h"
 
 namespace epochfs::fuse {
 
-// An open directory. It keeps the last page, because a page can exceed the kernel's buffer.
+// An open directory.
 struct DirectoryStream {
-  // Returns the entries of `page` after `cookie`.
-  std::span<const DirectoryPage::Entry> GetEntriesAfter(uint64_t cookie) const {
-    return {std::ranges::upper_bound(page.entries, cookie, {}, &DirectoryPage::Entry::cookie),
-            page.entries.end()};
-  }
-  // Cookie 0 is never covered, so that rewinddir shows the current entries.
-  bool CoversCookie(uint64_t cookie) const {
-    return cookie != 0 && cookie >= page_cookie &&
-           (page.is_end || !GetEntriesAfter(cookie).empty());
-  }
-
-  uint64_t page_cookie = 0;  // `page` lists the entries after it.
-  DirectoryPage page;
+  ListingPage page;
   uint64_t last_returned_cookie = 0;
   InodeId directory{};
   // Set if the thread that opened the stream looks up entries between two reads, as `ls -l` does.
@@ -31,8 +17,6 @@ struct DirectoryStream {
 
 namespace {
 
-constexpr uint64_t kDotCookie = 1;
-constexpr uint64_t kDotDotCookie = 2;
 // Both kinds of handle are keys of MountState::abandoned_requests.
 constexpr uint64_t kDirectoryHandleBit = uint64_t{1} << 63;
 
@@ -69,13 +53,15 @@ Task<Result<DirectoryPage>> FetchPage(Request& request, KernelNode node, uint64_
     directory = InodeId{attributes.inode()};
     should_prefetch = true;  // It needs no grants.
   }
-  auto page = co_await ReadNodeDirectory(request.client(), caller, source,
-                                         cookie > kDotDotCookie ? cookie : 0, should_prefetch);
+  auto page =
+      co_await ReadNodeDirectory(request.client(), caller, source,
+                                 cookie > ListingPage::kDotDotOffset ? cookie : 0, should_prefetch);
   if (HasErrorCode(page, ErrorCode::kStale) && source.is_live())
     co_return DirectoryPage{.is_end = true};
-  if (page && cookie < kDotDotCookie) {
-    page->entries.insert(page->entries.begin(), {{".", directory, S_IFDIR, kDotCookie},
-                                                 {"..", page->parent, S_IFDIR, kDotDotCookie}});
+  if (page && cookie < ListingPage::kDotDotOffset) {
+    page->entries.insert(page->entries.begin(),
+                         {{".", directory, S_IFDIR, ListingPage::kDotOffset},
+                          {"..", page->parent, S_IFDIR, ListingPage::kDotDotOffset}});
   }
   co_return page;
 }
@@ -84,14 +70,15 @@ Task<Status> ReadDirectory(Request& request, KernelNode node, size_t buffer_size
                            fuse_file_info* file_info) {
   const std::shared_ptr<DirectoryStream> stream =
       request.mount().directory_streams.at(file_info->fh);
-  if (!stream->CoversCookie(cookie)) {
-    CO_ASSIGN_OR_RETURN(stream->page,
-                        co_await FetchPage(request, node, cookie, stream->should_prefetch));
-    stream->page_cookie = cookie;
+  if (!stream->page.CoversOffset(cookie)) {
+    CO_ASSIGN_OR_RETURN(DirectoryPage page,
+                        co_await FetchPage(request, node, stream->page.GetFetchCookie(cookie),
+                                           stream->should_prefetch));
+    cookie = stream->page.Replace(cookie, std::move(page));
   }
   const MutableBytes buffer(buffer_size);
   size_t used_size = 0;
-  for (const DirectoryPage::Entry& entry : stream->GetEntriesAfter(cookie)) {
+  for (const DirectoryPage::Entry& entry : stream->page.GetEntriesAfter(cookie)) {
     struct stat values{};
     values.st_ino = ToInteger(entry.inode);
     values.st_mode = entry.file_type;
@@ -113,8 +100,8 @@ void RecordLookupDuringListing(Request& request, InodeId parent) {
   if (!stream || stream->directory != parent) return;
   // The entries that the kernel has not read yet are fetched again, with their attributes.
   if (!std::exchange(stream->should_prefetch, true) &&
-      !stream->GetEntriesAfter(stream->last_returned_cookie).empty()) {
-    stream->page = {};
+      !stream->page.GetEntriesAfter(stream->last_returned_cookie).empty()) {
+    stream->page.Discard();
   }
 }
 

@@ -64,7 +64,8 @@ class NamespaceService {
   AttributeService attributes_{inodes_, executor_, capabilities_, files_};
   AttributeGatherer gatherer_{context_, inodes_, executor_};
   InspectionService inspection_{context_, inodes_, capabilities_};
-  StepExecutor steps_{inodes_, files_, listings_};
+  CookieCollisions collisions_{inodes_, static_cast<uint64_t>(context_.runtime.GetWallTimeNs())};
+  StepExecutor steps_{inodes_, files_, listings_, collisions_};
   DirectoryPlacement placement_{context_};
   DecisionLog decisions_{context_};
   Participant participant_{context_, inodes_, capabilities_, steps_, allowances_};

@@ -65,6 +65,16 @@ Result<bool> ScanEntries(Transaction& transaction, InodeId directory, uint64_t c
   return is_end;
 }
 
+Result<size_t> CountEntriesWithCookie(Transaction& transaction, InodeId directory, uint64_t cookie,
+                                      size_t max_count) {
+  size_t entry_count = 0;
+  RETURN_IF_ERROR(transaction.Scan(GetPartition(directory), EncodeKey(cookie),
+                                   [&](std::string_view key, std::string_view /*value*/) {
+                                     return DecodeKey(key) == cookie && ++entry_count < max_count;
+                                   }));
+  return entry_count;
+}
+
 pb::DirectoryEntry MakeDirectoryEntry(const EntryView& view) {
   pb::DirectoryEntry entry;
   entry.set_name(view.name.data(), view.name.size());

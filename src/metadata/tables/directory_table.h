@@ -23,6 +23,10 @@ void StoreEntry(Transaction& transaction, InodeId directory, std::string_view na
 Result<bool> ScanEntries(Transaction& transaction, InodeId directory, uint64_t cookie,
                          size_t page_size, EntryVisitor visitor, uint64_t max_cookie = kMaxCookie);
 
+// Stops counting at `max_count`.
+Result<size_t> CountEntriesWithCookie(Transaction& transaction, InodeId directory, uint64_t cookie,
+                                      size_t max_count);
+
 pb::DirectoryEntry MakeDirectoryEntry(const EntryView& view);
 
 }  // namespace epochfs

@@ -82,6 +82,8 @@ Status StepExecutor::ResolveConflicts(Transaction& transaction, const pb::ShardS
     RETURN_IF_ERROR(inodes_.locks().CheckAvailable(transaction, lock));
   }
   for (const pb::EntryStep& step : steps.entries()) {
+    if (step.has_replacement() && step.expected().inode() == 0)
+      RETURN_IF_ERROR(collisions_.CheckNewName(transaction, InodeId{step.parent()}, step.name()));
     if (!LowersLinkCount(steps, step.parent())) continue;
     RETURN_IF_ERROR(inodes_.removal_delays().CheckNotDelayed(transaction, InodeId{step.parent()}));
   }

@@ -3,6 +3,7 @@
 #include <absl/container/inlined_vector.h>
 
 #include "metadata/capabilities/revocation_set.h"
+#include "metadata/tables/cookie_collisions.h"
 #include "metadata/tables/inode_table.h"
 #include "metadata/tables/listing_cache.h"
 #include "proto/cross_shard.pb.h"
@@ -20,10 +21,12 @@ class StepExecutor {
  public:
   using NewInodeWriter = absl::FunctionRef<Status(Transaction&, pb::StoredInode&)>;
 
-  StepExecutor(InodeTable& inodes, FileOperations& files, ListingCache& listings)
-      : inodes_(inodes), files_(files), listings_(listings) {}
+  StepExecutor(InodeTable& inodes, FileOperations& files, ListingCache& listings,
+               CookieCollisions& collisions)
+      : inodes_(inodes), files_(files), listings_(listings), collisions_(collisions) {}
 
-  // Fails with kRetry until no lock and no grant conflicts with `steps`.
+  // Fails with kRetry until no lock and no grant conflicts with `steps`, and with kNoSpace if
+  // a new name has the cookie of too many others.
   Status ResolveConflicts(Transaction& transaction, const pb::ShardSteps& steps,
                           RevocationSet& revocations);
   // Fails with kVersionMismatch if the state differs from what the plan read, or with kMoved.
@@ -43,6 +46,7 @@ class StepExecutor {
   InodeTable& inodes_;
   FileOperations& files_;
   ListingCache& listings_;
+  CookieCollisions& collisions_;
 };
 
 }  // namespace epochfs

@@ -3,6 +3,8 @@
 
 #include <random>
 
+#include "metadata/tables/cookie_collisions.h"
+#include "protocol/directory_cookie.h"
 #include "runtime/for_each.h"
 #include "support/namespace_fixture.h"
 
@@ -47,6 +49,47 @@ TEST_P(DirectoryListingTest, ReturnsEachUnchangedEntryOnceWhileTheDirectoryChang
   });
   EXPECT_GT(page_count, 2);
   EXPECT_THAT(listing_counts, testing::Each(testing::Pair(testing::_, 1)));
+}
+
+TEST(CookieCollisionTest, NamesWithOneCookieAreLimited) {
+  NamespaceFixture fixture(/*shard_count=*/1);
+  const InodeId directory = fixture.GetInodeId("/a");
+  Client& client = *fixture.clients()[0];
+  // XXH3 ignores the 8 bytes after the start of its secret.
+  const auto make_name = [](size_t index) {
+    return fmt::format("{}{:08}-sample-0001.txt", "\xb8\xfe\x6c\x39\x23\xa4\x4b\xbe", index);
+  };
+  ASSERT_EQ(ComputeCookie(make_name(0)), ComputeCookie(make_name(1)));
+  const auto create_file = [&](const std::string& name) {
+    return fixture.simulator().Run(client.MakeNode({}, directory, name, S_IFREG));
+  };
+  size_t entry_count = 0;
+  while (create_file(make_name(entry_count)))
+    ASSERT_LT(++entry_count, 2 * CookieCollisions::kMaxEntryCount);
+  EXPECT_GE(entry_count, CookieCollisions::kMaxEntryCount);
+  EXPECT_ERROR(create_file(make_name(entry_count + 1)), ErrorCode::kNoSpace);
+  EXPECT_OK(create_file("other"));
+  for (; entry_count >= CookieCollisions::kMaxEntryCount; --entry_count)
+    ASSERT_OK(fixture.simulator().Run(client.Unlink({}, directory, make_name(entry_count - 1))));
+  EXPECT_OK(create_file(make_name(entry_count)));
+}
+
+TEST(DeepDirectoryTest, RenameRepeatsItsPlanOnlyAFewTimes) {
+  NamespaceFixture fixture(/*shard_count=*/4);
+  Client& client = *fixture.clients()[0];
+  fixture.ExpectSuccess({MakeDirectory("/b/moved")});
+  const InodeId top = fixture.GetInodeId("/a");
+  InodeId directory = top;
+  for (int depth = 0; depth < 4000; ++depth) {
+    directory = InodeId{
+        fixture.simulator().Run(client.MakeNode({}, directory, "d", S_IFDIR | 0777))->inode()};
+  }
+  const uint64_t old_count = fixture.simulator().GetTracePointCount("transaction.state_awaited");
+  ASSERT_OK(fixture.simulator().Run(
+      client.Rename({}, fixture.GetInodeId("/b"), "moved", directory, "moved")));
+  EXPECT_LT(fixture.simulator().GetTracePointCount("transaction.state_awaited") - old_count, 25);
+  EXPECT_ERROR(fixture.simulator().Run(client.Rename({}, top, "d", directory, "cycle")),
+               ErrorCode::kInvalidArgument);
 }
 
 TEST(DeletedDirectoryTest, ListingFailsAsStale) {
