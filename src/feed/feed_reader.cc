@@ -6,6 +6,25 @@ namespace epochfs {
 namespace {
 
 constexpr Duration kAcknowledgementPollInterval = 20ms;
+constexpr size_t kMaxBatchPathBytes = 4 * kMiB;
+
+// Moves the records to an arena of their own, so that their paths end with the returned batch.
+FeedBatch TakeRecordsBefore(const pb::FeedRecord* end_record, FeedBatch& batch) {
+  const auto end = std::ranges::find(batch.records, end_record);
+  FeedBatch prefix = batch;
+  prefix.records.resize(end - batch.records.begin());
+  prefix.arena = std::make_shared<google::protobuf::Arena>();
+  for (pb::FeedRecord*& record : prefix.records) {
+    pb::FeedRecord& original = *record;
+    record = google::protobuf::Arena::CreateMessage<pb::FeedRecord>(prefix.arena.get());
+    *record = original;
+    std::string().swap(*original.mutable_path());
+    std::string().swap(*original.mutable_new_path());
+    for (std::string& path : *original.mutable_extra_paths()) std::string().swap(path);
+  }
+  batch.records.erase(batch.records.begin(), end);
+  return prefix;
+}
 
 }  // namespace
 
@@ -159,6 +178,10 @@ Task<Result<FeedBatch>> FeedReader::FetchBatch(ShardId shard_id) {
   // The first reply has the cursor, which a record of another shard may be waiting for.
   const bool should_wait = shard.end_record && !options_.should_stop_at_end;
   FeedBatch& batch = shard.unresolved;
+  if (!batch.records.empty()) {
+    shard.cursor = batch.records.front()->record() - 1;
+    co_await client_.rpc().runtime().Sleep(0s);  // ReadBatch expects no reply from StartFetches.
+  }
   while (batch.records.empty()) {
     CO_ASSIGN_OR_RETURN(batch, co_await shard.consumer.ReadBatch(should_wait ? kMaxFeedWait : 0s));
     if (!shard.end_record) shard.end_record = batch.last_record;
@@ -169,7 +192,10 @@ Task<Result<FeedBatch>> FeedReader::FetchBatch(ShardId shard_id) {
   if (options_.should_add_paths || options_.filter.has_subtree()) {
     std::vector<pb::FeedRecord*> records = batch.records;
     std::erase_if(records, [&](auto* record) { return !options_.filter.MatchesType(*record); });
-    CO_RETURN_IF_ERROR(co_await paths_.AddPaths(std::move(records), batch.reply_time));
+    CO_ASSIGN_OR_RETURN(
+        const pb::FeedRecord* end_record,
+        co_await paths_.AddPaths(std::move(records), batch.reply_time, kMaxBatchPathBytes));
+    if (end_record != nullptr) co_return TakeRecordsBefore(end_record, batch);
   }
   co_return std::exchange(batch, {});
 }

@@ -14,19 +14,35 @@ constexpr size_t kMaxCachedLinkCount = 500'000;  // About 50 MiB.
 // Requests that only confirm cached names wait this long, so that one serves many batches.
 constexpr Duration kMinPollInterval = 5ms;
 
+size_t SumPathBytes(const pb::FeedRecord& record) {
+  size_t byte_count = record.path().size() + record.new_path().size();
+  for (const std::string& path : record.extra_paths()) byte_count += path.size();
+  return byte_count;
+}
+
 }  // namespace
 
-Task<Status> PathResolver::AddPaths(std::vector<pb::FeedRecord*> records, TimePoint reply_time) {
+Task<Result<pb::FeedRecord*>> PathResolver::AddPaths(std::vector<pb::FeedRecord*> records,
+                                                     TimePoint reply_time, size_t max_path_bytes) {
   if (links_.size() > kMaxCachedLinkCount) links_.clear();
+  const pb::FeedRecord* const first_record = records.empty() ? nullptr : records.front();
+  pb::FeedRecord* end_record = nullptr;
+  size_t path_bytes = 0;
   while (!records.empty()) {
     Misses misses;
-    std::erase_if(records,
-                  [&](pb::FeedRecord* record) { return TryAddPaths(*record, reply_time, misses); });
+    for (pb::FeedRecord* record : std::exchange(records, {})) {
+      if (path_bytes >= max_path_bytes && record != first_record) {
+        end_record = record;
+        break;
+      }
+      if (!TryAddPaths(*record, reply_time, misses)) records.push_back(record);
+      path_bytes += SumPathBytes(*record);
+    }
     CO_RETURN_IF_ERROR(co_await ForEachConcurrently(
         misses.queries, kMaxShardCount,
         [&](const auto& entry) { return FetchLinks(entry.first, entry.second); }));
   }
-  co_return {};
+  co_return end_record;
 }
 
 bool PathResolver::TryAddPaths(pb::FeedRecord& record, TimePoint reply_time, Misses& misses) {

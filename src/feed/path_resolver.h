@@ -20,7 +20,10 @@ class PathResolver {
 
   // Sets `path` and `new_path`, where they exist. The records must be unacknowledged, and committed
   // by the local time `reply_time`. Calls may overlap, and a failed call may be repeated.
-  Task<Status> AddPaths(std::vector<pb::FeedRecord*> records, TimePoint reply_time);
+  // Depths have no limit, so it stops once the paths have `max_path_bytes`. It then returns the
+  // first incomplete record, which is never the first of all, and otherwise nullptr.
+  Task<Result<pb::FeedRecord*>> AddPaths(std::vector<pb::FeedRecord*> records, TimePoint reply_time,
+                                         size_t max_path_bytes = SIZE_MAX);
 
  private:
   struct Query {

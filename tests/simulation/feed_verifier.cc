@@ -16,7 +16,7 @@ std::string GetSubject(const pb::FeedRecord& record) {
 
 // Expects that each name change has a path, also while other shards' records are acknowledged.
 Task<> ExpectPaths(PathResolver& resolver, const FeedBatch& batch) {
-  Status status;
+  Result<pb::FeedRecord*> status;
   do {
     status = co_await resolver.AddPaths(batch.records, batch.reply_time);
   } while (!status && IsTransientError(status.error().code));

@@ -190,6 +190,33 @@ TEST_F(RecordContentTest, UnlinkedFileIsDeletedOnlyAfterItsCloseIsReported) {
     EXPECT_ERROR(simulator.Run(other_client.GetAttributes(inode_id)), ErrorCode::kStale);
 }
 
+TEST_F(RecordContentTest, BatchOfRecordsInADeepDirectoryHasBoundedPaths) {
+  TakeRecords();
+  const std::string name(255, 'd');
+  std::string directory_path = "/a";
+  InodeId directory = fixture.GetInodeId(directory_path);
+  for (int depth = 0; depth < 400; ++depth) {
+    directory =
+        InodeId{simulator.Run(writer.MakeNode({}, directory, name, S_IFDIR | 0777))->inode()};
+    directory_path += "/" + name;
+  }
+  TakeRecords();
+  constexpr int kFileCount = 300;
+  for (int index = 0; index < kFileCount; ++index)
+    ASSERT_OK(simulator.Run(writer.MakeNode({}, directory, std::to_string(index), S_IFREG)));
+
+  FeedReader reader(fixture.feed_client(), NamespaceFixture::kConsumerName,
+                    {.should_stop_at_end = true, .should_add_paths = true});
+  int record_count = 0;
+  while (!reader.IsAtEnd()) {
+    ASSERT_OK_AND_ASSIGN(const ShardBatch batch, simulator.Run(reader.ReadBatch()));
+    EXPECT_LT(batch.records.size() * directory_path.size(), 5 * kMiB);
+    for (const pb::FeedRecord* record : batch.records)
+      ASSERT_TRUE(record->path() == fmt::format("{}/{}", directory_path, record_count++));
+  }
+  EXPECT_EQ(record_count, kFileCount);
+}
+
 TEST_F(RecordContentTest, EveryRecordHasItsCallerAndPath) {
   TakeRecords();
   Credentials caller;
