@@ -84,9 +84,20 @@ bool HasOtherExclusiveWriter(CapabilityTable& capabilities, InstanceId requester
 
 void GrantOpen(Transaction& transaction, CapabilityTable& capabilities, RequestContext& request,
                const pb::StoredInode& inode, pb::InodeState& state) {
-  if (!S_ISREG(inode.attributes().mode()) || !state.grants().empty()) return;
-  capabilities.GrantOnInode(transaction, request.session.grants, pb::CAPABILITY_OPEN,
-                            Epoch{inode.content().barrier_epoch()}, state);
+  if (!S_ISREG(inode.attributes().mode())) return;
+  if (state.grants().empty()) {
+    capabilities.GrantOnInode(transaction, request.session.grants, pb::CAPABILITY_OPEN,
+                              Epoch{inode.content().barrier_epoch()}, state);
+    return;
+  }
+  // A client releases only the grants that it knows, and an earlier response may have been lost.
+  if (const HeldGrant* held = capabilities.FindGrant(
+          request.instance_id(), {pb::CAPABILITY_OPEN, InodeId{inode.attributes().inode()}})) {
+    pb::Grant& grant = *state.add_grants();
+    grant.set_barrier_epoch(state.grants(0).barrier_epoch());
+    grant.set_capability(pb::CAPABILITY_OPEN);
+    grant.set_sequence(held->sequence);
+  }
 }
 
 }  // namespace epochfs

@@ -27,6 +27,7 @@ bool HasOtherExclusiveWriter(CapabilityTable& capabilities, InstanceId requester
                              InodeId inode_id);
 
 // Grants CAPABILITY_OPEN in `state`, the result of DescribeInode, unless it has CAPABILITY_READ.
+// Then it only repeats a CAPABILITY_OPEN that the requester already holds.
 void GrantOpen(Transaction& transaction, CapabilityTable& capabilities, RequestContext& request,
                const pb::StoredInode& inode, pb::InodeState& state);
 

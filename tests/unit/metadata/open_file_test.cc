@@ -100,6 +100,29 @@ TEST_F(OpenFileTest, CreatedFileSurvivesAReleaseThatPrecedesTheResponse) {
   EXPECT_OK(RunTask(other.GetAttributes(InodeId{file.entry().inode()})));
 }
 
+TEST_F(OpenFileTest, RepeatedOpenReportsTheGrantOfItsLostResponse) {
+  // Beside a shared stream, an open gets CAPABILITY_OPEN instead of CAPABILITY_READ.
+  ASSERT_OK_AND_ASSIGN(const FileHandle written, WriteWithoutClosing(other, "a", "x"));
+  ASSERT_OK_AND_ASSIGN(const pb::Attributes attributes, RunTask(StatPath(opener, "/a")));
+  const InodeId inode_id{attributes.inode()};
+  ASSERT_OK(RunTask(other.Write(written, 0, Bytes::Copy("y"))));
+  SimulatedProcess& server = cluster.GetActiveServer(ShardId{0});
+  simulator.network().Block(server, opener_process);
+  const auto opening = StartTask(opener.Open(GetSuperuser(), inode_id, O_RDONLY));
+  simulator.RunFor(100ms);
+  ASSERT_OK(other.Close(written));
+  simulator.RunFor(100ms);
+  ASSERT_FALSE(opening->has_value());
+  simulator.network().ResetConnections(opener_process);
+  simulator.network().Heal();
+
+  ASSERT_OK_AND_ASSIGN(const OpenedFile file, WaitForResult(opening));
+  ASSERT_OK(opener.Close(file.handle));
+  ASSERT_OK(RunTask(UnlinkPath(other, "/a")));
+  simulator.RunFor(5s);
+  EXPECT_ERROR(RunTask(other.GetAttributes(inode_id)), ErrorCode::kStale);
+}
+
 TEST_F(OpenFileTest, CreatedFileSurvivesAnUnlinkBeforeItsResponseIsReplayed) {
   ASSERT_OK(RunTask(WriteFile(opener, "/session", "x")));
   simulator.RunFor(1s);
