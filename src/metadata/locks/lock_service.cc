@@ -31,6 +31,7 @@ Task<Result<pb::EmptyResponse>> LockService::SetLock(CallContext& call,
       RETURN_IF_ERROR(CheckNotPoisoned(inode));
       RETURN_IF_ERROR(transaction.ReserveOverwriteSpace());
     }
+    transaction.OnCommit([this, inode_id] { offers_.RemoveOffers(inode_id); });
     return locks_.SetLock(transaction, context.session, inode_id, request.lock());
   };
   return executor_.ExecuteMutation<pb::EmptyResponse>(call, request.header(), body);
@@ -49,7 +50,8 @@ Task<Result<pb::TestLockResponse>> LockService::TestLock(CallContext& call,
     const InodeId inode_id{request.inode()};
     ASSIGN_OR_RETURN(const auto conflict,
                      locks_.TestLock(transaction, context.instance_id(), inode_id, request.lock()));
-    if (!conflict) return {};
+    if (!conflict)
+      return request.should_wait() ? OfferLock(transaction, call, request, deadline) : Status{};
     const InstanceId holder_id{conflict->instance_id()};
     response.set_is_confirmed(close_checks.HasAnswered(holder_id));
     if (poll && !call.is_cancelled) {
@@ -76,6 +78,21 @@ Task<Result<pb::TestLockResponse>> LockService::TestLock(CallContext& call,
   if (!co_await waits_.ConfirmCycle(std::move(cycle))) co_return response;
   co_return MakeError(ErrorCode::kDeadlock, "the wait for a lock on inode={} would deadlock",
                       request.inode());
+}
+
+Status LockService::OfferLock(Transaction& transaction, const CallContext& call,
+                              const pb::LockRequest& request, TimePoint deadline) {
+  if (call.is_cancelled || runtime_.GetTime() >= deadline) return {};
+  const InodeId inode_id{request.inode()};
+  ASSIGN_OR_RETURN(HeldLock requested, MakeHeldLock(call.instance_id, request.lock()));
+  if (const std::optional<TimePoint> expiry_time = offers_.FindConflict(inode_id, requested)) {
+    return transaction.RetryAfter(WaitForNotification(runtime_, locks_.GetChangeCondition(inode_id),
+                                                      std::min(*expiry_time, deadline)));
+  }
+  transaction.OnCommit([this, inode_id, requested = std::move(requested)] {
+    offers_.AddOffer(inode_id, requested);
+  });
+  return {};
 }
 
 Task<Result<pb::ReclaimLocksResponse>> LockService::ReclaimLocks(

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "metadata/locks/lock_offers.h"
 #include "metadata/locks/lock_table.h"
 #include "metadata/locks/lock_waits.h"
 #include "metadata/sessions/request_executor.h"
@@ -28,6 +29,9 @@ class LockService {
   Task<Result<pb::ReclaimLocksResponse>> ReclaimLocks(CallContext& call,
                                                       const pb::ReclaimLocksRequest& request);
   Task<Result<pb::GetLinkResponse>> GetLink(CallContext& call, const pb::GetLinkRequest& request);
+  // For a wait whose lock is free. Fails with kRetry while another waiter has an offer for it.
+  Status OfferLock(Transaction& transaction, const CallContext& call,
+                   const pb::LockRequest& request, TimePoint deadline);
 
   Runtime& runtime_;
   InodeTable& inodes_;
@@ -36,6 +40,7 @@ class LockService {
   LockTable& locks_;
   HolderChecks& checks_;
   LockWaits waits_{runtime_, locks_};
+  LockOffers offers_{runtime_};
 };
 
 }  // namespace epochfs

@@ -46,6 +46,29 @@ class FileLockTest : public SingleShardFixture {
   uint64_t inode = 0;
 };
 
+TEST_F(FileLockTest, UnlockEndsOneExclusiveWaitAtATime) {
+  ASSERT_OK(SetLock(first, kExclusive, {0, 10}));
+  std::vector<std::shared_ptr<std::optional<Result<pb::TestLockResponse>>>> waits;
+  pb::LockRequest request = MakeLockRequest(kExclusive, {0, 10});
+  request.set_should_wait(true);
+  for (uint64_t owner = 1; owner <= 20; ++owner) {
+    request.mutable_lock()->set_owner(owner);
+    waits.push_back(StartTask(second.Send(methods::kTestLock, request)));
+  }
+  const auto count_ended_waits = [&] {
+    return std::ranges::count_if(waits, [](const auto& wait) { return wait->has_value(); });
+  };
+  simulator.RunFor(100ms);
+  for (int unlock_count = 1; unlock_count <= 3; ++unlock_count) {
+    ASSERT_OK(SetLock(first, kExclusive, {0, 10}));
+    ASSERT_OK(SetLock(first, kUnlock, {0, 10}));
+    simulator.RunFor(50ms);
+    EXPECT_EQ(count_ended_waits(), unlock_count);
+  }
+  simulator.RunFor(200ms);  // The last waiter does not request its lock.
+  EXPECT_EQ(count_ended_waits(), 4);
+}
+
 TEST_F(FileLockTest, RangesMergeSplitAndConvert) {
   ASSERT_OK(SetLock(first, kExclusive, {0, 10}));
   ASSERT_OK(SetLock(first, kExclusive, {20, 30}));
