@@ -42,7 +42,9 @@ TEST_F(CodedCompactionTest, CopiesOfStripesDoNotFillTheNodes) {
   fillers.resize(24);
   RemoveFiles(fillers);
   ASSERT_TRUE(WaitUntilNotFull());
-  simulator().RunFor(5s);
+  // Rebalancing starts 10 s after the last change of the map, and copies fragments too.
+  for (Epoch epoch{}; std::exchange(epoch, cluster().map().epoch()) != cluster().map().epoch();)
+    simulator().RunFor(15s);
   const uint64_t raw_bytes = GetRawBytes();
   TruncateFiles(paths, kMiB * 6 / 10);
   for (int second = 0; second < 60; ++second) {
