@@ -320,17 +320,24 @@ TEST_F(RefusedCheckpointTest, RemovalsThatPreserveRowsLeaveSpaceToDeleteTheSnaps
 
 TEST_F(RefusedCheckpointTest, RemovalBehindARefusedPurgeFailsInsteadOfWaiting) {
   ASSERT_OK(RunTask(feed_client().DeregisterConsumer(kConsumerName)));
-  WriteFragments("/c/fragmented", 3000);
+  for (const uint64_t offset : {2'000'000, 4'000'000})
+    WriteFragments("/c/fragmented", 1100, offset);
   CreateFilesWithLargeXattrs();
   simulator().RunFor(1min);
   ASSERT_OK(RunTask(admin().CreateSnapshot("s")));
-  // The inode then has its undo row, so only the purge needs more of them.
-  ExpectSuccess({SetAttributes("/c/fragmented", "mode: 0600")});
+  // The inode and the first extents of each removed range then need no undo row, but the purge
+  // does.
+  const FileHandle file = OpenForWriting("/c/fragmented");
+  for (const uint64_t offset : {1'000'000, 3'000'000}) {
+    for (uint64_t index = 0; index < 40; ++index)
+      WriteAt(file, offset + (index * 2 * kKiB), std::string(kKiB, 'x'));
+  }
+  ASSERT_OK(writer().Close(file));
   FillNodesAndFailTwo();
   ASSERT_NO_FATAL_FAILURE(UnlinkUntilRefused());
-  ExpectSuccess({SetAttributes("/c/fragmented", "size: 3000")});
+  ExpectSuccess({SetAttributes("/c/fragmented", "size: 3000000")});
 
-  const PathOperation truncation = SetAttributes("/c/fragmented", "size: 2");
+  const PathOperation truncation = SetAttributes("/c/fragmented", "size: 1000000");
   const auto result = StartTask(ExecuteOperation(writer(), {}, truncation));
   simulator().RunFor(10s);
   ASSERT_TRUE(result->has_value());

@@ -45,12 +45,12 @@ void SnapshotFixture::WriteAt(FileHandle file, uint64_t offset, std::string cont
   EXPECT_OK(RunTask(writer().Write(file, offset, Bytes::FromString(std::move(content)))));
 }
 
-void SnapshotFixture::WriteFragments(const std::string& path, uint64_t count) {
+void SnapshotFixture::WriteFragments(const std::string& path, uint64_t count, uint64_t offset) {
   const FileHandle file = OpenForWriting(path);
   auto indexes = std::views::iota(uint64_t{0}, count);
   EXPECT_OK(RunTask(ForEachConcurrently(indexes, 32, [&](uint64_t index) -> Task<Status> {
     CO_RETURN_IF_ERROR(co_await writer().Write(
-        file, 2 * index, Bytes::FromString(std::string(1, 'a' + (index % 26)))));
+        file, offset + (2 * index), Bytes::FromString(std::string(1, 'a' + (index % 26)))));
     co_return {};
   })));
   EXPECT_OK(writer().Close(file));

@@ -34,8 +34,8 @@ class SnapshotFixture : public NamespaceFixture, public TaskRunner {
   void WriteContent(const std::string& path, std::string content);
   FileHandle OpenForWriting(const std::string& path);
   void WriteAt(FileHandle file, uint64_t offset, std::string content);
-  // Gives the file `count` extents of one byte.
-  void WriteFragments(const std::string& path, uint64_t count);
+  // Gives the file `count` extents of one byte, from `offset` on.
+  void WriteFragments(const std::string& path, uint64_t count, uint64_t offset = 0);
   void CreateFiles(const std::string& directory, size_t count);
   // Returns the content, or "error: " and a message.
   std::string ReadContent(const std::string& path);
