@@ -17,4 +17,4 @@ on a full cluster, and time in proportion to the file.
 **Test.** `ExtentModelTest.RemovalOfManyExtentsIsAtomicAndUsesBoundedTransactions`.
 
 **Cost.** Shard data has format 4, because an older server would read the hidden rows. The commit of a write into the hidden
-range waits until those rows are deleted, as does a second large removal. One write over many extents is still one transaction.
+range waits until those rows are deleted, as does a second large removal. A write over many extents has [its own fix](overwrite-caused-endless-failovers.md).

@@ -44,6 +44,7 @@ Task<Status> ActiveShard::Start() {
   CO_RETURN_IF_ERROR(co_await user_usage_service_.Start());
   CO_RETURN_IF_ERROR(co_await user_quota_authority_.Start());
   CO_RETURN_IF_ERROR(co_await snapshot_authority_.Start());
+  CO_RETURN_IF_ERROR(co_await commits_.Start());
   evictor_.Start();
   background_tasks_.Spawn(monitor_.Run());
   background_tasks_.Spawn(unclosed_files_.Run());

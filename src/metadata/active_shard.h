@@ -57,6 +57,7 @@ class ActiveShard : public ShardServices {
                            }};
   AllowanceTable allowances_{shard_};
   StreamTable streams_{shard_, capabilities_, deletions_, allowances_};
+  IncrementalCommits commits_{shard_, cuts_, inodes_, streams_, deletions_};
   OrphanTable orphans_{shard_, inodes_, capabilities_, deletions_};
   LockTable locks_{shard_};
   FileCompactor compactor_{shard_,
@@ -74,14 +75,15 @@ class ActiveShard : public ShardServices {
   FileOperations files_{shard_.keyring, capabilities_, streams_, orphans_,
                         deletions_,     compactor_,    purger_,  pool_usage_};
   UnclosedFiles unclosed_files_{shard_, inodes_, capabilities_, executor_};
-  StreamReclaimer reclaimer_{shard_, inodes_, streams_, unclosed_files_};
+  StreamReclaimer reclaimer_{shard_, inodes_, streams_, commits_, unclosed_files_};
   SessionMonitor monitor_{shard_, sessions_, capabilities_};
   PoisonedFiles poisoned_files_{shard_, inodes_, capabilities_, sessions_, locks_};
   Evictor evictor_{shard_, sessions_, reclaimer_, locks_, poisoned_files_};
 
   SessionService session_service_{shard_, sessions_, executor_, locks_};
   FileService file_service_{
-      shard_, {inodes_, capabilities_, executor_, streams_, files_, compactor_, poisoned_files_}};
+      shard_,
+      {inodes_, capabilities_, executor_, streams_, commits_, files_, compactor_, poisoned_files_}};
   LockService lock_service_{shard_.runtime, inodes_, sessions_,
                             executor_,      locks_,  capabilities_.holder_checks()};
   MountRefreshService mount_refresh_service_{shard_.runtime, inodes_, capabilities_, executor_};
@@ -101,8 +103,10 @@ class ActiveShard : public ShardServices {
   UserQuotaAuthority user_quota_authority_{shard_};
   SpaceUsageService space_usage_service_{shard_, executor_, pool_usage_, quota_authority_.quotas()};
   FeedService feed_service_{shard_, [this] { return inodes_.locks().ApplyDecisions({}); }};
-  CutService cut_service_{shard_, cuts_, sessions_, capabilities_.holder_checks(),
-                          [this] { return namespace_service_.FinishCrossShardChanges(); }};
+  CutService cut_service_{
+      shard_,    cuts_,
+      sessions_, capabilities_.holder_checks(),
+      commits_,  [this] { return namespace_service_.FinishCrossShardChanges(); }};
   CutPurger cut_purger_{shard_, cuts_, deletions_};
   ExclusionChecker exclusion_checker_{shard_, cuts_, deletions_};
   ReleaseEstimator release_estimator_{shard_, cuts_, inodes_, compactor_};

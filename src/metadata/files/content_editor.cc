@@ -15,9 +15,8 @@ Status ContentEditor::InsertExtent(const pb::Extent& extent) {
   const uint64_t begin_offset = extent.offset();
   const uint64_t end_offset = GetEndOffset(extent);
   // Includes the predecessor that ends at begin_offset.
-  ASSIGN_OR_RETURN(
-      const std::vector<pb::Extent> neighbors,
-      ListExtents(transaction_, content_, begin_offset == 0 ? 0 : begin_offset - 1, end_offset));
+  ASSIGN_OR_RETURN(const std::vector<pb::Extent> neighbors,
+                   ListAffectedExtents(begin_offset == 0 ? 0 : begin_offset - 1, end_offset));
   pb::Extent merged = extent;
   for (const pb::Extent& neighbor : neighbors) {
     if (GetEndOffset(neighbor) > begin_offset) {
@@ -68,9 +67,16 @@ void ContentEditor::LimitInlineExtents() {
   segments_.MoveEmbeddedSegmentsToRows();
 }
 
+Result<std::vector<pb::Extent>> ContentEditor::ListAffectedExtents(uint64_t begin_offset,
+                                                                   uint64_t end_offset) {
+  // The first one may only be adjacent to a new extent.
+  return ListExtents(transaction_, content_, begin_offset, end_offset,
+                     kMaxChangedExtentCount - changed_extent_count_ + 2);
+}
+
 Status ContentEditor::RemoveRange(uint64_t begin_offset, uint64_t end_offset) {
   ASSIGN_OR_RETURN(const std::vector<pb::Extent> extents,
-                   ListExtents(transaction_, content_, begin_offset, end_offset));
+                   ListAffectedExtents(begin_offset, end_offset));
   for (const pb::Extent& extent : extents) {
     RETURN_IF_ERROR(RemoveOverlap(extent, begin_offset, end_offset));
   }
@@ -79,6 +85,11 @@ Status ContentEditor::RemoveRange(uint64_t begin_offset, uint64_t end_offset) {
 
 Status ContentEditor::RemoveOverlap(const pb::Extent& extent, uint64_t begin_offset,
                                     uint64_t end_offset) {
+  if (changed_extent_count_ == kMaxChangedExtentCount) {
+    return MakeError(ErrorCode::kTooLarge, "the change of inode={} replaces more than {} extents",
+                     attributes_.inode(), kMaxChangedExtentCount);
+  }
+  ++changed_extent_count_;
   DeleteExtent(transaction_, content_, extent);
   if (extent.offset() < begin_offset) {
     PutExtent(transaction_, content_, ClipExtent(extent, 0, begin_offset));

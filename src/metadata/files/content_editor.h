@@ -8,8 +8,12 @@ namespace epochfs {
 
 // Changes the extents of one regular file in one transaction, and maintains its size, its
 // allocated_bytes and the usage of its segments. Call FlushChanges, and then store the inode.
+// A change fails with kTooLarge if the editor would then have removed or shortened more than
+// kMaxChangedExtentCount extents. ExtentPurger and IncrementalCommits divide such changes.
 class ContentEditor {
  public:
+  static constexpr size_t kMaxChangedExtentCount = 4096;
+
   ContentEditor(Transaction& transaction, DeletionQueue& deletions, pb::StoredInode& inode)
       : transaction_(transaction),
         deletions_(deletions),
@@ -30,6 +34,8 @@ class ContentEditor {
  private:
   // Call before adding an extent.
   void LimitInlineExtents();
+  // Lists enough of the range's extents for RemoveOverlap to fail if they are too many.
+  Result<std::vector<pb::Extent>> ListAffectedExtents(uint64_t begin_offset, uint64_t end_offset);
   Status RemoveRange(uint64_t begin_offset, uint64_t end_offset);
   // Removes [begin_offset, end_offset) from the stored `extent`, which overlaps that range.
   Status RemoveOverlap(const pb::Extent& extent, uint64_t begin_offset, uint64_t end_offset);
@@ -39,6 +45,7 @@ class ContentEditor {
   pb::Attributes& attributes_;
   pb::FileContent& content_;
   SegmentLedger segments_;
+  size_t changed_extent_count_ = 0;
 };
 
 }  // namespace epochfs

@@ -234,7 +234,7 @@ Task<Result<pb::CommitStreamResponse>> FileService::CommitStream(
       response.set_finished_snapshot_id(request.pending_snapshot_id());
     if (request.is_append()) response.set_append_offset(inode.attributes().size());
     RETURN_IF_ERROR(
-        streams_.CommitStream(transaction, request, pb::FeedRecord::CLOSED, stream, inode));
+        commits_.CommitStream(transaction, request, pb::FeedRecord::CLOSED, stream, inode));
     if (request.should_close() || shard_.map().pool(PoolId::kData).is_full())
       compactor_.ScheduleIfFragmented(inode);
     if (request.should_close()) {

@@ -2,6 +2,7 @@
 
 #include "metadata/files/file_compactor.h"
 #include "metadata/files/file_operations.h"
+#include "metadata/files/incremental_commits.h"
 #include "metadata/locks/poisoned_files.h"
 #include "shard/shard_router.h"
 
@@ -15,6 +16,7 @@ class FileService {
     CapabilityTable& capabilities;
     RequestExecutor& executor;
     StreamTable& streams;
+    IncrementalCommits& commits;
     FileOperations& files;
     FileCompactor& compactor;
     PoisonedFiles& poisoned_files;
@@ -26,6 +28,7 @@ class FileService {
         capabilities_(dependencies.capabilities),
         executor_(dependencies.executor),
         streams_(dependencies.streams),
+        commits_(dependencies.commits),
         files_(dependencies.files),
         compactor_(dependencies.compactor),
         poisoned_files_(dependencies.poisoned_files) {}
@@ -57,6 +60,7 @@ class FileService {
   CapabilityTable& capabilities_;
   RequestExecutor& executor_;
   StreamTable& streams_;
+  IncrementalCommits& commits_;
   FileOperations& files_;
   FileCompactor& compactor_;
   PoisonedFiles& poisoned_files_;

@@ -87,7 +87,7 @@ Task<Status> StreamReclaimer::ReclaimStream(StreamId stream_id, Epoch blocklist_
                      inodes_.Load(transaction, InodeId{stream.inode()}, LockMode::kNone));
     transaction.OnCommit([this] { unclosed_files_.RequestScan(); });
     RETURN_IF_ERROR(
-        streams_.CommitStream(transaction, commit, pb::FeedRecord::EVICTED, stream, inode));
+        commits_.CommitStream(transaction, commit, pb::FeedRecord::EVICTED, stream, inode));
     if (StreamTable::MayHaveLostWrites(stream, shard_.map())) {
       RecordLostWrites(final_extents, MakeSegmentId(shard_.shard_id, transaction.AllocateId()),
                        inode);

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "metadata/files/stream_table.h"
+#include "metadata/files/incremental_commits.h"
 #include "metadata/files/unclosed_files.h"
 #include "metadata/tables/inode_table.h"
 #include "stream/extent_map.h"
@@ -11,8 +11,12 @@ namespace epochfs {
 class StreamReclaimer {
  public:
   StreamReclaimer(const ShardContext& shard, InodeTable& inodes, StreamTable& streams,
-                  UnclosedFiles& unclosed_files)
-      : shard_(shard), inodes_(inodes), streams_(streams), unclosed_files_(unclosed_files) {}
+                  IncrementalCommits& commits, UnclosedFiles& unclosed_files)
+      : shard_(shard),
+        inodes_(inodes),
+        streams_(streams),
+        commits_(commits),
+        unclosed_files_(unclosed_files) {}
 
   // Commits every acknowledged write of the stream, raises the file's barrier to `blocklist_epoch`
   // and ends the write grant. Requires that the shard rejects the writer's requests, and that the
@@ -31,6 +35,7 @@ class StreamReclaimer {
   const ShardContext& shard_;
   InodeTable& inodes_;
   StreamTable& streams_;
+  IncrementalCommits& commits_;
   UnclosedFiles& unclosed_files_;
   Semaphore recovery_permits_{kMaxRecoveryCount};
 };

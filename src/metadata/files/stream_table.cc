@@ -48,9 +48,9 @@ auto FindSegmentPosition(const SegmentGrants& segments, uint64_t segment_id) {
   });
 }
 
-// Returns the registered segment of `extent`, whose offset is relative to `base_offset`.
-Result<const pb::SegmentGrant*> ValidateExtent(const pb::StoredStream& stream,
-                                               const pb::Extent& extent, uint64_t base_offset) {
+// The offset of `extent` is relative to `base_offset`.
+Status ValidateExtent(const pb::StoredStream& stream, const pb::Extent& extent,
+                      uint64_t base_offset) {
   const auto segment = FindSegmentPosition(stream.segments(), extent.segment_id());
   if (segment == stream.segments().end() || segment->segment_id() != extent.segment_id() ||
       segment->group_id() != extent.group_id()) {
@@ -68,21 +68,18 @@ Result<const pb::SegmentGrant*> ValidateExtent(const pb::StoredStream& stream,
                      "extent with offset={} and length={} exceeds the file size limit of {} bytes",
                      base_offset + extent.offset(), extent.length(), kMaxFileSize);
   }
-  return &*segment;
+  return {};
 }
 
-Status ApplyWrites(const pb::CommitStreamRequest& commit, const pb::StoredStream& stream,
-                   const ShardContext& shard, Transaction& transaction, pb::StoredInode& inode,
-                   ContentEditor& editor) {
-  if (commit.is_append() && stream.capability() != pb::CAPABILITY_SHARED_WRITE) {
-    return MakeError(ErrorCode::kInvalidArgument, "is_append is set, but stream_id={} is exclusive",
-                     stream.stream_id());
+Status InsertExtents(const pb::CommitStreamRequest& commit, pb::StoredInode& inode,
+                     ContentEditor& editor) {
+  // An append is a single write, and replaces no extent.
+  if (!commit.is_append() &&
+      std::cmp_greater(commit.extents_size(), ContentEditor::kMaxChangedExtentCount)) {
+    return MakeError(ErrorCode::kTooLarge, "extent_count={} exceeds {}", commit.extents_size(),
+                     ContentEditor::kMaxChangedExtentCount);
   }
   pb::Attributes& attributes = *inode.mutable_attributes();
-  if (commit.has_expected_size() && commit.expected_size() != attributes.size()) {
-    return MakeError(ErrorCode::kVersionMismatch, "inode={} has size={}, not expected_size={}",
-                     attributes.inode(), attributes.size(), commit.expected_size());
-  }
   const uint64_t base_offset = commit.is_append() ? attributes.size() : 0;
   if (std::ranges::all_of(commit.extents(), [&](const pb::Extent& extent) {
         return base_offset + extent.offset() >= attributes.size();
@@ -90,20 +87,24 @@ Status ApplyWrites(const pb::CommitStreamRequest& commit, const pb::StoredStream
     attributes.set_append_count(attributes.append_count() + 1);
   }
   for (pb::Extent extent : commit.extents()) {
-    ASSIGN_OR_RETURN(const pb::SegmentGrant* segment, ValidateExtent(stream, extent, base_offset));
-    RaiseBarrier(inode, segment->epoch());
     extent.set_offset(base_offset + extent.offset());
-    RETURN_IF_ERROR(
-        ExtentPurger::CheckInsertable(shard.runtime, transaction, inode.content(), extent));
     RETURN_IF_ERROR(editor.InsertExtent(extent));
     MarkExtentReadable(*inode.mutable_content(), extent);
   }
+  return {};
+}
+
+// Requires valid extents.
+void RecordWrites(const pb::CommitStreamRequest& commit, const pb::StoredStream& stream,
+                  const ShardContext& shard, pb::StoredInode& inode) {
+  for (const pb::Extent& extent : commit.extents())
+    RaiseBarrier(inode, FindSegmentPosition(stream.segments(), extent.segment_id())->epoch());
+  pb::Attributes& attributes = *inode.mutable_attributes();
   attributes.set_content_version(attributes.content_version() + 1);
   // A shared write takes effect now, possibly after writes that their clients stamped later.
   const bool is_shared = stream.capability() == pb::CAPABILITY_SHARED_WRITE;
   attributes.set_mtime_ns(is_shared ? shard.clock.GenerateTimestamp() : commit.mtime_ns());
   attributes.set_ctime_ns(std::max(attributes.ctime_ns(), attributes.mtime_ns()));
-  return {};
 }
 
 void ConsumeReservation(Transaction& transaction, const pb::CommitStreamRequest& commit,
@@ -350,16 +351,44 @@ Result<int64_t> StreamTable::ReserveQuota(Transaction& transaction,
   return stream.reserved_bytes() - margin_bytes;
 }
 
+Status StreamTable::ValidateWrites(Transaction& transaction, const pb::CommitStreamRequest& commit,
+                                   const pb::StoredStream& stream,
+                                   const pb::StoredInode& inode) const {
+  if (commit.is_append() && stream.capability() != pb::CAPABILITY_SHARED_WRITE) {
+    return MakeError(ErrorCode::kInvalidArgument, "is_append is set, but stream_id={} is exclusive",
+                     stream.stream_id());
+  }
+  const pb::Attributes& attributes = inode.attributes();
+  if (commit.has_expected_size() && commit.expected_size() != attributes.size()) {
+    return MakeError(ErrorCode::kVersionMismatch, "inode={} has size={}, not expected_size={}",
+                     attributes.inode(), attributes.size(), commit.expected_size());
+  }
+  const uint64_t base_offset = commit.is_append() ? attributes.size() : 0;
+  for (pb::Extent extent : commit.extents()) {
+    RETURN_IF_ERROR(ValidateExtent(stream, extent, base_offset));
+    extent.set_offset(base_offset + extent.offset());
+    RETURN_IF_ERROR(
+        ExtentPurger::CheckInsertable(shard_.runtime, transaction, inode.content(), extent));
+  }
+  return {};
+}
+
 Status StreamTable::CommitStream(Transaction& transaction, const pb::CommitStreamRequest& commit,
                                  pb::FeedRecord::CloseReason close_reason, pb::StoredStream& stream,
-                                 pb::StoredInode& inode) {
+                                 pb::StoredInode& inode,
+                                 std::optional<uint64_t> bytes_before_insertion) {
   const bool has_writes = !commit.extents().empty();
   if (has_writes) stream.set_has_writes(true);
   const bool is_file_closed = stream.has_writes() && commit.is_last_close();
-  const uint64_t old_allocated_bytes = inode.attributes().allocated_bytes();
+  const uint64_t old_allocated_bytes =
+      bytes_before_insertion.value_or(inode.attributes().allocated_bytes());
   const uint32_t writer_uid = stream.uid();
   ContentEditor editor(transaction, deletions_, inode);
-  if (has_writes) RETURN_IF_ERROR(ApplyWrites(commit, stream, shard_, transaction, inode, editor));
+  if (has_writes) {
+    RETURN_IF_ERROR(ValidateWrites(transaction, commit, stream, inode));
+    if (!bytes_before_insertion) RETURN_IF_ERROR(InsertExtents(commit, inode, editor));
+    RecordWrites(commit, stream, shard_, inode);
+  }
   RETURN_IF_ERROR(RecordSentLengths(commit, stream, editor.segments()));
   if (commit.should_close()) {
     if (stream.has_writes() && !is_file_closed) UnclosedFiles::AddFile(transaction, stream);

@@ -60,11 +60,17 @@ class StreamTable {
   // client may use.
   Result<int64_t> ReserveQuota(Transaction& transaction, const pb::ReserveQuotaRequest& request,
                                const pb::Attributes& file, QuotaAdmission& admission);
+  // Checks the extents and conditions of `commit`. Fails with kRetry while a purge is in their way.
+  Status ValidateWrites(Transaction& transaction, const pb::CommitStreamRequest& commit,
+                        const pb::StoredStream& stream, const pb::StoredInode& inode) const;
   // Validates and applies `commit`, and stores `inode`. Adds a feed record if it has extents, or if
   // it is the last close after a write, which `close_reason` then describes.
+  // Only for IncrementalCommits: fails with kTooLarge if the extents need several transactions.
+  // Once those have inserted them, `bytes_before_insertion` is the file's previous allocated_bytes.
   Status CommitStream(Transaction& transaction, const pb::CommitStreamRequest& commit,
                       pb::FeedRecord::CloseReason close_reason, pb::StoredStream& stream,
-                      pb::StoredInode& inode);
+                      pb::StoredInode& inode,
+                      std::optional<uint64_t> bytes_before_insertion = std::nullopt);
   // Deregisters the stream's segments, and deletes its row and its write grant.
   Status CloseStream(Transaction& transaction, const pb::StoredStream& stream,
                      SegmentLedger& ledger, std::span<const uint64_t> unused_segment_ids = {});

@@ -57,14 +57,23 @@ Task<Result<pb::EmptySnapshotResponse>> CutService::SynchronizeWriters(
   TaskScope synchronizations;
   for (const auto& [instance_id, session] : sessions_.sessions())
     synchronizations.Spawn(synchronize(session));
-  co_await RunUntil(synchronizations.Join(),
-                    shard_.runtime.Sleep(kSynchronizationTimeout - kReplyMargin));
+  const auto wait_for_commits = [&]() -> Task<> {
+    co_await synchronizations.Join();
+    co_await commits_.DrainForSnapshot(snapshot_id);
+  };
+  const bool is_synchronized = co_await RunUntil(
+      wait_for_commits(), shard_.runtime.Sleep(kSynchronizationTimeout - kReplyMargin));
   CO_RETURN_IF_ERROR(CheckRound(snapshot_id, snapshot_id));
   if (!awaited_ids.empty()) {
     co_return MakeError(
         ErrorCode::kBusy,
         "the writes of client {0} are not committed; if it hangs, run `epochfs client evict {0}`",
         *awaited_ids.begin());
+  }
+  if (!is_synchronized) {
+    co_return MakeError(ErrorCode::kBusy,
+                        "shard={} is still committing the overwrite of a fragmented file",
+                        shard_.shard_id);
   }
   synchronized_snapshot_id_ = snapshot_id;
   shard_.runtime.ReachTracePoint("snapshot.synchronized");

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "metadata/files/incremental_commits.h"
 #include "metadata/sessions/session_table.h"
 #include "metadata/versions/cut_table.h"
 #include "shard/shard_router.h"
@@ -12,11 +13,13 @@ class CutService {
  public:
   // `finish_cross_shard_changes` is NamespaceService::FinishCrossShardChanges.
   CutService(const ShardContext& shard, CutTable& cuts, SessionTable& sessions,
-             HolderChecks& checks, std::function<Task<>()> finish_cross_shard_changes)
+             HolderChecks& checks, IncrementalCommits& commits,
+             std::function<Task<>()> finish_cross_shard_changes)
       : shard_(shard),
         cuts_(cuts),
         sessions_(sessions),
         checks_(checks),
+        commits_(commits),
         finish_cross_shard_changes_(std::move(finish_cross_shard_changes)) {}
 
   static void RegisterMethods(const ShardRoutes<CutService>& routes);
@@ -43,6 +46,7 @@ class CutService {
   CutTable& cuts_;
   SessionTable& sessions_;
   HolderChecks& checks_;
+  IncrementalCommits& commits_;
   std::function<Task<>()> finish_cross_shard_changes_;
   uint64_t synchronized_snapshot_id_ = 0;
   uint64_t frozen_snapshot_id_ = 0;

@@ -29,8 +29,8 @@ struct NamespaceLock {
   LockMode mode = LockMode::kExclusive;
 };
 
-// The locks of the cross-shard transactions that are prepared on this shard. A local transaction
-// holds none, because it is atomic; it only waits until it could acquire them.
+// The locks of the cross-shard transactions that are prepared on this shard, and of its incremental
+// commits. A local transaction is atomic, so it holds none and only waits until it could have them.
 class PreparedLocks {
  public:
   // A shared lock also conflicts if others wait for it, so that they cannot starve.

@@ -151,6 +151,36 @@ TEST_F(ExtentModelTest, RemovalOfManyExtentsIsAtomicAndUsesBoundedTransactions) 
   EXPECT_GT(simulator.GetTracePointCount("deletion.extent_page_purged"), 40U);
 }
 
+TEST_F(ExtentModelTest, CommitOfAnySizeUsesBoundedTransactions) {
+  const auto count_pages = [&] { return simulator.GetTracePointCount("commit.page_applied"); };
+  CommitRandomWrites(20'000, 1024 * kGiB);
+  EXPECT_GE(count_pages(), 19U);
+  ExpectExtentsMatchModel();
+
+  // No extent of this commit replaces many, but together they do.
+  const uint64_t page_count = count_pages();
+  pb::CommitStreamRequest commit = MakeCommitRequest(file);
+  for (uint64_t offset = 0; offset < 900 * kGiB; offset += 10 * kGiB)
+    model.Insert(*commit.add_extents() = MakeExtent(segment, offset, 9 * kGiB, offset));
+  commit.add_finished_segments(segment.segment_id());
+  const uint64_t content_version = GetFullState().attributes().content_version();
+  ASSERT_OK(session.Mutate(methods::kCommitStream, commit));
+  ASSERT_OK(session.Call(methods::kCommitStream, commit));
+  EXPECT_GE(count_pages() - page_count, 15U);
+  EXPECT_EQ(GetFullState().attributes().content_version(), content_version + 1);
+  ExpectExtentsMatchModel();
+  CloseAndCheckReferences();
+}
+
+TEST_F(ExtentModelTest, InvalidLargeCommitChangesNothing) {
+  CommitRandomWrites(5000, 1024 * kGiB);
+  pb::CommitStreamRequest commit = MakeCommitRequest(file);
+  *commit.add_extents() = MakeExtent(segment, 0, 1024 * kGiB);
+  *commit.add_extents() = MakeExtent(segment, kMaxFileSize, 1);
+  EXPECT_ERROR(session.Mutate(methods::kCommitStream, commit), ErrorCode::kFileTooLarge);
+  ExpectExtentsMatchModel();
+}
+
 TEST_F(ExtentModelTest, SequentialCommitsCoalesce) {
   for (uint64_t offset = 0; offset < 1000; offset += 10) {
     pb::CommitStreamRequest commit = MakeCommitRequest(file);

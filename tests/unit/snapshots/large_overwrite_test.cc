@@ -1,0 +1,116 @@
+// An overwrite of more extents than one transaction may change is atomic.
+#include "metadata/files/content_editor.h"
+#include "unit/snapshots/snapshot_fixture.h"
+
+namespace epochfs {
+namespace {
+
+constexpr uint64_t kExtentCount = ContentEditor::kMaxChangedExtentCount + 1500;
+constexpr uint64_t kFileSize = 2 * kExtentCount;
+constexpr std::string_view kPageApplied = "commit.page_applied";
+
+// The parameter is whether the overwriting stream is shared.
+class LargeOverwriteTest : public testing::TestWithParam<bool>, public SnapshotFixture {
+ protected:
+  void SetUp() override {
+    WriteFragments(path, kExtentCount);
+    old_content = ReadContent(path);
+    ASSERT_EQ(old_content.size(), kFileSize - 1);
+    ASSERT_OK(RunTask(admin().CreateSnapshot("old")));
+    if (GetParam()) {
+      const FileHandle file = OpenForWriting(path);
+      WriteAt(file, 0, "a");
+      ASSERT_OK(writer().Close(file));
+    } else {
+      simulator().RunFor(8s);  // The file is then no longer contended.
+    }
+    ASSERT_OK_AND_ASSIGN(target, RunTask(OpenFileHandle(overwriter, path, O_RDWR)));
+  }
+
+  // The commit of an exclusive stream follows within seconds.
+  void StartOverwrite() {
+    cluster().GetClientProcess(overwriter).Spawn([this]() -> Task<> {
+      EXPECT_OK(co_await overwriter.Write(target, 0, Bytes::FromString(new_content)));
+      has_write_returned = true;
+    });
+  }
+
+  void RunUntilCommitIsPartial() {
+    RunUntilTracePoint(kPageApplied);
+    ASSERT_EQ(has_write_returned, !GetParam()) << "the stream has the wrong capability";
+  }
+
+  void ExpectOverwritten() {
+    EXPECT_TRUE(ReadContent(path) == new_content);
+    EXPECT_EQ(RunTask(StatPath(reader(), path))->allocated_bytes(), kFileSize);
+    EXPECT_TRUE(ReadContent("/.snapshots/old" + path) == old_content);
+    EXPECT_EQ(simulator().GetTracePointCount("commit.pages_completed"), 1);
+    WaitAndCheck();
+    ExpectAllSpaceReturns();
+  }
+
+  const std::string path = FindDirectoryOnShard(1) + "/file";
+  const std::string new_content = std::string(kFileSize, '#');
+  std::string old_content;
+  Client& overwriter = cluster().AddClient();
+  FileHandle target{};
+  bool has_write_returned = false;
+};
+
+INSTANTIATE_TEST_SUITE_P(SharedAndExclusive, LargeOverwriteTest, testing::Bool());
+
+TEST_P(LargeOverwriteTest, ReaderAndSnapshotSeeNoPartOfIt) {
+  StartOverwrite();
+  RunUntilCommitIsPartial();
+  const auto snapshot = StartTask(admin().CreateSnapshot("new"));
+  EXPECT_TRUE(ReadContent(path) == new_content);
+  ASSERT_OK(WaitForResult(snapshot));
+  EXPECT_TRUE(ReadContent("/.snapshots/new" + path) == new_content);
+  ASSERT_OK(overwriter.Close(target));
+  ExpectOverwritten();
+}
+
+TEST_P(LargeOverwriteTest, WaitsForASnapshotWhoseWritersAreSynchronized) {
+  RunRound(&SnapshotFixture::SynchronizeWriters);
+  StartOverwrite();
+  simulator().RunFor(500ms);
+  EXPECT_EQ(simulator().GetTracePointCount(kPageApplied), 0);
+  ASSERT_OK(RunTask(DeleteCut(1)));
+  ASSERT_TRUE(simulator().RunUntil([&] { return has_write_returned; }));
+  ASSERT_OK(overwriter.Close(target));
+  ExpectOverwritten();
+}
+
+TEST_P(LargeOverwriteTest, SuccessorAppliesTheRepeatedRequestOnce) {
+  StartOverwrite();
+  RunUntilCommitIsPartial();
+  cluster().GetActiveServer(ShardId{1}).Restart();
+  EXPECT_TRUE(ReadContent(path) == new_content);
+  ASSERT_TRUE(simulator().RunUntil([&] { return has_write_returned; }));
+  ASSERT_OK(overwriter.Close(target));
+  ExpectOverwritten();
+}
+
+TEST_P(LargeOverwriteTest, SuccessorCompletesItWithoutItsWriter) {
+  StartOverwrite();
+  RunUntilCommitIsPartial();
+  cluster().CrashClient(overwriter);
+  cluster().GetActiveServer(ShardId{1}).Restart();
+  ExpectOverwritten();
+}
+
+class LargeRecoveryTest : public LargeOverwriteTest {};
+INSTANTIATE_TEST_SUITE_P(Exclusive, LargeRecoveryTest, testing::Values(false));
+
+TEST_P(LargeRecoveryTest, RecoveryOfADeadWriterSurvivesAFailover) {
+  StartOverwrite();
+  ASSERT_TRUE(simulator().RunUntil([&] { return has_write_returned; }));
+  cluster().CrashClient(overwriter);
+  ASSERT_EQ(simulator().GetTracePointCount(kPageApplied), 0);
+  RunUntilCommitIsPartial();
+  cluster().GetActiveServer(ShardId{1}).Restart();
+  ExpectOverwritten();
+}
+
+}  // namespace
+}  // namespace epochfs
