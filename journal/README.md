@@ -115,6 +115,7 @@ An entry describes its own time, and the [manual](../README.md#documentation) th
 - [The shard's cache and write buffer](shard-cache.md)
 - [A metadata server's cost per file](shard-cost.md)
 - [One shard on several cores](multi-core-shard.md)
+- [Commits that are too large for one transaction](incremental-commits.md)
 - [Checking a running file system](online-fsck.md)
 - [`O_TMPFILE` and `RENAME_EXCHANGE`](unnamed-files-and-exchanges.md)
 
