@@ -4,6 +4,40 @@
 #include "map/key_policy.h"
 
 namespace epochfs {
+namespace {
+
+// An overwritten key may stay in the map as NAME@CREATION_EPOCH. No valid name has this character.
+constexpr char kArchiveSeparator = '@';
+
+// Returns `root`, the keys that it has created, and theirs in turn. Omits the key with
+// `spared_fingerprint` and its descendants.
+std::vector<pb::KeyInfo> ListKeyTree(const ClusterMap& map, const pb::KeyInfo& root,
+                                     uint64_t spared_fingerprint = 0) {
+  std::vector<pb::KeyInfo> keys = {root};
+  for (size_t index = 0; index < keys.size(); ++index) {
+    if (keys[index].role() != ToInteger(Role::kAdmin)) continue;
+    for (const auto& [name, created] : map.keys()) {
+      if (created.creator_fingerprint() == keys[index].fingerprint() &&
+          created.fingerprint() != spared_fingerprint) {
+        keys.push_back(created);
+      }
+    }
+  }
+  return keys;
+}
+
+// Returns whether passing the descendants of `revoked` to its creator could hide one from a later
+// revocation of its name. A shared key or an ancestor gains nothing by that.
+bool ShouldArchiveKey(const ClusterMap& map, const pb::KeyInfo& revoked,
+                      const KeyIdentity& caller_key) {
+  const auto caller = map.keys().find(caller_key.label.name);
+  return caller != map.keys().end() &&
+         std::ranges::count(ListKeyTree(map, revoked), 0U, &pb::KeyInfo::revocation_epoch) > 0 &&
+         std::ranges::count(ListKeyTree(map, caller->second), revoked.fingerprint(),
+                            &pb::KeyInfo::fingerprint) == 0;
+}
+
+}  // namespace
 
 KeyService::KeyService(const Keyring& server_keyring, Committer& committer,
                        InstanceRegistry& registry)
@@ -94,7 +128,9 @@ Task<Result<pb::ListKeysResponse>> KeyService::ListKeys(const CallContext& /*con
   CO_RETURN_IF_ERROR(co_await committer_.Commit());
   ClusterMap::Keys keys = shared_keys_;
   for (const auto& [name, key] : committer_.committed_map().keys()) {
-    if (key.server_key_fingerprint() == server_key_fingerprint_) keys[name] = key;
+    if (key.server_key_fingerprint() == server_key_fingerprint_ &&
+        !name.contains(kArchiveSeparator))
+      keys[name] = key;
   }
   pb::ListKeysResponse response;
   for (const auto& [name, key] : keys) {
@@ -159,12 +195,20 @@ Result<KeyLabel> KeyService::AddKey(const KeyIdentity& caller_key,
                        label.name);
     }
   }
-  if (editor.map().keys().size() >= kMaxKeyCount && !editor.map().keys().contains(label.name)) {
+  const bool should_archive =
+      existing != nullptr && ShouldArchiveKey(editor.map(), *existing, caller_key);
+  if (editor.map().keys().size() >= kMaxKeyCount &&
+      (should_archive || !editor.map().keys().contains(label.name))) {
     return MakeError(ErrorCode::kTooLarge,
                      "the cluster has the maximum of {} key names; reuse that of a revoked key",
                      kMaxKeyCount);
   }
-  if (existing != nullptr) {
+  if (should_archive) {
+    pb::KeyInfo archived = *existing;
+    archived.set_name(
+        fmt::format("{}{}{}", label.name, kArchiveSeparator, archived.creation_epoch()));
+    editor.PutKey(archived);
+  } else if (existing != nullptr) {
     // The entry is overwritten, so its creator takes over its keys and can still revoke them.
     for (auto [name, created] : editor.map().keys()) {
       if (created.creator_fingerprint() != existing->fingerprint()) continue;
@@ -200,13 +244,13 @@ Result<std::vector<uint64_t>> KeyService::MarkAsRevoked(const KeyIdentity& calle
                      key.name());
   }
   std::vector<pb::KeyInfo> keys = {key};
-  for (size_t index = 0; index < keys.size() && !request.should_keep_created_keys(); ++index) {
-    if (keys[index].role() != ToInteger(Role::kAdmin)) continue;
-    for (const auto& [name, created] : editor.map().keys()) {
-      if (created.creator_fingerprint() == keys[index].fingerprint() &&
-          created.fingerprint() != caller_key.fingerprint) {
-        keys.push_back(created);
-      }
+  if (!request.should_keep_created_keys()) {
+    keys = ListKeyTree(editor.map(), key, caller_key.fingerprint);
+    const std::string archive_prefix = key.name() + kArchiveSeparator;
+    for (const auto& [name, archived] : editor.map().keys()) {
+      if (!name.starts_with(archive_prefix)) continue;
+      std::ranges::copy(ListKeyTree(editor.map(), archived, caller_key.fingerprint),
+                        std::back_inserter(keys));
     }
   }
   std::vector<uint64_t> fingerprints;

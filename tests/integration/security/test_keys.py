@@ -245,6 +245,39 @@ def test_revocation_reaches_keys_whose_creator_was_replaced(
     assert revoked_names == {"first", "third"}
 
 
+@pytest.mark.parametrize("revoked_name", ["parent", "leaked", "deputy"])
+def test_reuse_of_a_name_hides_no_key_from_its_revocation(
+    cluster: Cluster, tmp_path: Path, revoked_name: str
+) -> None:
+    create_key = functools.partial(create_key_as, cluster, tmp_path)
+    leaked = create_key("leaked", "admin", cluster.create_key("parent", "admin"))
+    deputy = create_key("deputy", "admin", leaked)
+    for _ in range(2):
+        cluster.run("key", "revoke", "leaked", "--keep-created-keys", "--config", deputy)
+        leaked = create_key("leaked", "admin", deputy)
+    create_key("host", "client", leaked)
+    cluster.run("key", "revoke", revoked_name)
+    states = {name: state for name, state in get_key_states(cluster).items() if "-" not in name}
+    assert states.pop("parent") == ("revoked" if revoked_name == "parent" else "active")
+    assert states == dict.fromkeys(("leaked", "deputy", "host"), "revoked")
+
+
+def test_key_list_counts_a_consumer_that_outlives_a_restore(cluster: Cluster) -> None:
+    def count_instances() -> int:
+        rows = cluster.run_json("key", "list")
+        return sum(row["instance_count"] for row in rows if row["name"] == "shared-consumer")
+
+    with Feed(cluster.config_path):
+        with interrupt_nodes(cluster, "erase", cluster.list_node_names("etcd")):
+            pass
+        wait_until(lambda: has_problem(cluster, "etcd_state_lost"), "the map service has halted")
+        cluster.run("map", "restore")
+        cluster.stop_all()
+        cluster.start_all()
+        wait_until(lambda: count_instances() == 1, "the consumer is counted")
+    wait_until(lambda: count_instances() == 0, "the closed consumer is not counted")
+
+
 def test_revoking_an_admin_key_revokes_the_keys_that_it_created(
     cluster: Cluster, tmp_path: Path
 ) -> None:
