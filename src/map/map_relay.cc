@@ -135,7 +135,13 @@ Task<> MapRelay::CollectActivity() {
 void MapRelay::RemoveEndedWatchers() {
   const TimePoint now = runtime_.GetTime();
   absl::erase_if(watchers_, [&](const auto& entry) {
-    return entry.second.expiry_time < now || history_.map().IsBlocklisted(entry.first);
+    // A blocklisted client rejoins under a new id, but a consumer keeps running under its old one.
+    const pb::ListWatchersResponse::Watcher& info = entry.second.info;
+    const CallContext* const poll = entry.second.running_poll;
+    const bool has_ended = info.role() == ToInteger(Role::kClient) ||
+                           (poll != nullptr ? poll->is_cancelled : info.is_poll_cancelled());
+    return entry.second.expiry_time < now ||
+           (has_ended && history_.map().IsBlocklisted(entry.first));
   });
   next_removal_time_ = now + kWatcherLifetime;
 }

@@ -131,7 +131,11 @@ Task<Watchers> ListWatchers(RpcClient rpc, const ClusterMap& map, bool should_re
       continue;
     }
     for (const auto& watcher : response->watchers()) {
-      if (map.IsBlocklisted(InstanceId{watcher.instance_id()})) continue;
+      // A consumer outlives its blocklisting, as by a restore, and still uses its key.
+      if (map.IsBlocklisted(InstanceId{watcher.instance_id()}) &&
+          (watcher.role() == ToInteger(Role::kClient) || watcher.is_poll_cancelled())) {
+        continue;
+      }
       auto& newest = watchers[watcher.instance_id()];
       if (get_recency(watcher) >= get_recency(newest)) newest = watcher;
     }
