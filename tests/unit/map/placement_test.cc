@@ -147,6 +147,22 @@ TEST_F(PlacementTest, FormerMemberIsReinstatedWhenTheOtherCopiesFail) {
   EXPECT_TRUE(map().FindGroup(group_id)->HasMember(drained_id));
 }
 
+TEST_F(PlacementTest, FormerMemberOfAnotherIndexReplacesALostMember) {
+  for (const char* name : {"s5", "s6"}) ASSERT_OK(ChangeNode(name, pb::ChangeNodeRequest::DRAIN));
+  ASSERT_TRUE(WaitUntilHealthy());
+  GetProcess("s1").Crash();
+  simulator.RunFor(20s);
+  GetServer("s2").can_catch_up = false;
+  RestartNode("s2");
+  GetProcess("s2").Crash();
+  simulator.RunFor(5min);
+  RestartNode("s1");
+  ASSERT_OK(ChangeNode("s2", pb::ChangeNodeRequest::DECLARE_LOST));
+  EXPECT_TRUE(WaitUntilHealthy());
+  EXPECT_OK(ChangeNode("s2", pb::ChangeNodeRequest::REMOVE));
+  ExpectDistinctFailureDomains(map());
+}
+
 TEST_F(PlacementTest, NodeCanBeRemovedOnlyAfterItIsDrained) {
   EXPECT_ERROR(ChangeNode("s9", pb::ChangeNodeRequest::DRAIN), ErrorCode::kNotFound);
   EXPECT_ERROR(ChangeNode("s1", pb::ChangeNodeRequest::REMOVE), ErrorCode::kBusy);

@@ -47,7 +47,7 @@ bool CanReplaceMember(const ClusterMap& map, const ReplicaGroup& group, size_t i
   if (group.HasMember(node_id)) return false;
   for (size_t other = 0; other < group.member_count(); ++other) {
     if (other == index) continue;
-    if (group.former_node_ids[other] == node_id ||
+    if ((group.former_node_ids[other] == node_id && !map.IsReplicaAvailable(group, other)) ||
         map.FindNode(group.node_ids[other])->failure_domain() == node.failure_domain()) {
       return false;
     }
@@ -80,6 +80,14 @@ bool AreAllMembersLost(const ClusterMap& map, const ReplicaGroup& group) {
 
 void ReplaceMember(MapEditor& editor, ReplicaGroup group, size_t index, NodeId node_id) {
   const ClusterMap& map = editor.map();
+  // The former member of another index leaves that role. It keeps a replica, but no fragment.
+  bool has_replica = false;
+  for (size_t other = 0; other < group.member_count(); ++other) {
+    if (other == index || group.former_node_ids[other] != node_id) continue;
+    group.former_node_ids[other] = NodeId{};
+    group.former_trust_flags[other] = false;
+    has_replica = !group.is_coded();
+  }
   NodeId& former_id = group.former_node_ids[index];
   auto is_former_trusted = group.former_trust_flags[index];
   const bool is_reinstated = former_id == node_id;
@@ -100,7 +108,8 @@ void ReplaceMember(MapEditor& editor, ReplicaGroup group, size_t index, NodeId n
         group.HasTrustedMember(replaced_id) && map.feature_level() >= FeatureLevel::kLevel2;
   }
   group.node_ids[index] = node_id;
-  group.member_states[index] = is_reinstated ? MemberState::kRestarted : MemberState::kIncomplete;
+  group.member_states[index] =
+      is_reinstated || has_replica ? MemberState::kRestarted : MemberState::kIncomplete;
   if (is_trusted) TrustMember(group, index);
   group.version = editor.next_epoch();
   editor.PutGroup(group);

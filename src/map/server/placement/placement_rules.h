@@ -30,7 +30,7 @@ bool AreRunningNodesFull(const ClusterMap& map);
 bool AreFileWritesBlocked(Runtime& runtime, const ClusterMap& map);
 
 // True if the group would have no two members in one failure domain with `node` as a new member at
-// `index`.
+// `index`. A former member of another index qualifies only while its successor is available.
 bool CanReplaceMember(const ClusterMap& map, const ReplicaGroup& group, size_t index,
                       const pb::NodeInfo& node);
 
