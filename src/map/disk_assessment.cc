@@ -31,13 +31,19 @@ bool HasUnlistedStart(const pb::DiskIdentity& identity, const pb::NodeInfo& node
 }
 
 // A clone of the cluster has the same history id, and other content in segments with the same ids.
-bool IsFromClone(const StorageDiskEvidence& disk, const pb::NodeInfo& node, const ClusterMap& map) {
-  if (!HasUnlistedStart(disk.identity, node)) return false;
-  const bool may_map_be_outdated = map.epoch() < Epoch{disk.identity.epoch()} &&
-                                   node.boot_count() < disk.identity.start().boot_count() &&
-                                   !IsForeignStart(disk.identity, *node.starts().rbegin());
+// Only a start that the disk lacks is evidence of one. Epochs are none, because a leader with an
+// outdated map may have passed the disk's.
+DiskOrigin AssessUnlistedStart(const StorageDiskEvidence& disk, const pb::NodeInfo& node) {
+  const bool may_map_be_outdated =
+      node.boot_count() < disk.identity.start().boot_count() &&
+      std::ranges::none_of(
+          node.starts(),
+          [&](const pb::NodeStart& start) {
+            return start.boot_count() >= node.boot_count() && IsForeignStart(disk.identity, start);
+          });
   // The marker is removed before the node waits for such a map, so it must take effect now.
-  return !may_map_be_outdated || disk.has_adoption_marker;
+  return may_map_be_outdated && !disk.has_adoption_marker ? DiskOrigin::kMapIsOutdated
+                                                          : DiskOrigin::kClone;
 }
 
 // A restore cannot count a stopped node that no running server knows. If such a node joined, it
@@ -110,8 +116,8 @@ DiskAssessment AssessStorageDisk(const StorageDiskEvidence& disk, const ClusterM
   DiskAssessment assessment{.age = AssessAge(disk, node)};
   if (!HasHistoryOfMap(disk, node, map)) {
     assessment.origin = AssessOtherHistory(disk, node, map);
-  } else if (node != nullptr && IsFromClone(disk, *node, map)) {
-    assessment.origin = DiskOrigin::kClone;
+  } else if (node != nullptr && HasUnlistedStart(disk.identity, *node)) {
+    assessment.origin = AssessUnlistedStart(disk, *node);
   } else if (const pb::RestoreInfo* restore = FindOmittingRestore(disk, node, map)) {
     assessment.origin = DiskOrigin::kOmittedByRestore;
     assessment.restore_source_epoch = Epoch{restore->source_epoch()};

@@ -16,6 +16,7 @@ enum class DiskOrigin : uint8_t {
   // The disk has the map's history.
   kOwn,
   kClone,             // A clone of the cluster has used it, or it is older than the listed starts.
+  kMapIsOutdated,     // The map has lost its last start, and has no start that it lacks.
   kOmittedByRestore,  // It has later records than the copy that `map restore` took.
   // It has another history, or none.
   kAdoptable,      // It has nothing that could be another cluster's data.

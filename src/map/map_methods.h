@@ -111,6 +111,11 @@ inline constexpr Method<pb::SwapManifestRequest, pb::SwapManifestResponse> kSwap
 inline constexpr Method<pb::FindUnregisteredSegmentsRequest, pb::FindUnregisteredSegmentsResponse>
     kFindUnregisteredSegments{{123, "FindUnregisteredSegments", Role::kServer}};
 
+// Halts the service and fails with kUnavailable if the request shows that etcd has lost commits.
+// The response's lineage includes the request's epoch. Added in release 0.3.1.
+inline constexpr Method<pb::CheckLineageRequest, pb::CheckLineageResponse> kCheckLineage{
+    {124, "CheckLineage", Role::kServer}};
+
 inline constexpr Method<pb::GetClusterStatusRequest, pb::ClusterStatus> kGetClusterStatus{
     {130, "GetClusterStatus", Role::kServer | Role::kAdmin}};
 

@@ -178,6 +178,19 @@ class NodeInstance {
     co_return co_await runtime_.disk().RemoveAll(marker_path);
   }
 
+  // Serves the mirror until the leader has every commit that the disk knows of.
+  Task<> WaitForCurrentMap() {
+    for (bool has_logged = false;; co_await follower_.WaitForChange(1s)) {
+      const bool is_start_lost = AssessDisk().origin == DiskOrigin::kMapIsOutdated;
+      const Status status = co_await lineage_guard_.CheckLeader(is_start_lost);
+      if (status && !is_start_lost) co_return;
+      if (std::exchange(has_logged, true)) continue;
+      LOG(kError, "waiting for a map that is as recent as data_directory={}; keep this disk: {}",
+          server_options_.data_directory,
+          status ? "the map lacks the node's last start" : status.error().message);
+    }
+  }
+
   pb::MirrorDisk DescribeDisk() const {
     pb::MirrorDisk disk;
     disk.set_node_name(server_options_.name);
@@ -204,6 +217,7 @@ class NodeInstance {
         std::ignore = co_await map_client_.Call(kHeartbeat, request, 1s);
       } while (!co_await follower_.WaitForEpoch(disk_identity_.epoch(), 1s));
     }
+    co_await WaitForCurrentMap();
     co_await WaitForStoredFeatureLevel(follower_, disk_identity_.feature_level(),
                                        server_options_.data_directory);
     CO_RETURN_IF_ERROR(co_await CheckDiskMatchesMap());
@@ -277,6 +291,7 @@ class NodeInstance {
     tasks.Spawn(report_failure(heartbeats_.Run()));
     tasks.Spawn(report_failure(PersistEpochs()));
     tasks.Spawn(ReportFullFlagChanges());
+    tasks.Spawn(lineage_guard_.RunUpdates());
     tasks.Spawn(collector_.RunCandidateChecks());
     tasks.Spawn(collector_.RunPasses(options_.collection_interval));
     tasks.Spawn(scrubber_.RunPasses(options_.scrub_interval));
@@ -398,6 +413,7 @@ class NodeInstance {
       [this](const pb::NodeStart& start) {
         return start.start_id() != start_id_ && IsForeignStart(disk_identity_.content(), start);
       }};
+  LineageGuard lineage_guard_{map_client_, follower_, server_options_.data_directory};
   NodeEpoch node_epoch_{follower_};
   HeartbeatSender heartbeats_{map_client_, [this] { return BuildHeartbeat(); }};
 
@@ -409,9 +425,10 @@ class NodeInstance {
   GroupCatchUp catch_up_{runtime_, node_epoch_, copier_, collector_, repair_throttle_};
   MemberComparer comparer_{
       runtime_, node_epoch_, copier_, catch_up_, collector_, heartbeats_, options_.scrub_interval};
-  StrayFragmentFinder stray_finder_{node_epoch_, store_, copier_, collector_};
-  GroupTracker group_tracker_{follower_, node_epoch_,   store_,     catch_up_,
-                              comparer_, stray_finder_, heartbeats_};
+  StrayFragmentFinder stray_finder_{store_, collector_};
+  ReplicaDeleter deleter_{runtime_, store_, copier_, collector_, lineage_guard_};
+  GroupTracker group_tracker_{follower_, node_epoch_,   store_,   catch_up_,
+                              comparer_, stray_finder_, deleter_, heartbeats_};
   StripeEncoder encoder_{connections_,      map_client_,      node_epoch_,  store_,
                          content_comparer_, repair_throttle_, buffer_bytes_};
 

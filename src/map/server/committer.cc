@@ -23,6 +23,7 @@ StateStore::Batch BuildBatch(const MapServiceState& state, const BackupRecordSet
   *batch.head.mutable_lineage() = state.lineage;
   batch.head.set_halt_reason(state.halt_reason);
   for (const uint64_t id : state.applied_request_ids) batch.head.add_applied_request_ids(id);
+  for (const NodeId id : state.mirror_node_ids) batch.head.add_mirror_node_ids(ToInteger(id));
   for (const auto& [key, record] : changed_records.records()) {
     if (key != kMapServiceAuthority) batch.manifests.emplace_back(key, record.value());
   }
@@ -51,6 +52,7 @@ Task<Status> Committer::Load() {
                         "cluster_id={:016x}",
                         stored_id, cluster_id_);
   }
+  mirror_writer_.RequireVerification(state_.mirror_node_ids);
   mirror_writer_.Update(state_.map, EncodeBackup(state_, ListBackupKeys(state_)));
   co_await mirror_writer_.WaitUntilMirrored();  // Detects a rollback before any request is served.
   co_return {};
@@ -160,6 +162,11 @@ Task<Result<pb::EpochResponse>> Committer::CommitAndGetEpoch() {
   co_return response;
 }
 
+Task<Status> Committer::WaitForVerification(Duration timeout) {
+  CO_RETURN_IF_ERROR(co_await mirror_writer_.WaitForVerification(timeout));
+  co_return CheckNotHalted();
+}
+
 Task<Status> Committer::WaitForCopies(Duration timeout) {
   CO_RETURN_IF_ERROR(co_await mirror_writer_.WaitForCopies(backup().GetCommitNumber(), timeout));
   co_return CheckNotHalted();
@@ -174,6 +181,8 @@ Task<Status> Committer::WriteBatch() {
   if (std::exchange(has_manifest_edits_, false)) {
     state_.lineage.set_shard_commit_number(GetCommitNumber(state_.lineage));
   }
+  if (std::vector<NodeId> node_ids = mirror_writer_.ListWorkingMirrors(); !node_ids.empty())
+    state_.mirror_node_ids = std::move(node_ids);
   const BackupRecordSet changed_records = EncodeBackup(state_, std::exchange(changed_keys_, {}));
   StateStore::Batch batch = BuildBatch(state_, changed_records);
   if (delta) {

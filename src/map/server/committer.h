@@ -55,11 +55,14 @@ class Committer {
   // was still the leader when the call started, which makes a read linearizable.
   Task<Status> Commit();
   Task<Result<pb::EpochResponse>> CommitAndGetEpoch();
+  // Fails with kUnavailable unless the previous leader's mirrors show, within `timeout`, that etcd
+  // has lost no commit. Until then, the manifests may be outdated and nothing may be deleted.
+  Task<Status> WaitForVerification(Duration timeout = 1s);
   // Fails with kUnavailable unless three storage nodes have, or within `timeout` get, every edit
   // that is committed now. Only then is a restore certain to keep those edits.
   Task<Status> WaitForCopies(Duration timeout = 1s);
   std::vector<pb::HealthProblem> FindMirrorProblems() const {
-    return mirror_writer_.FindProblems();
+    return mirror_writer_.FindProblems(committed_map());
   }
   uint64_t started_batch_count() const { return started_batch_count_; }
   uint64_t committed_batch_count() const { return committed_batch_count_; }

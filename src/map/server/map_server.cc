@@ -10,6 +10,7 @@
 #include "map/server/committer.h"
 #include "map/server/instance_registry.h"
 #include "map/server/key_service.h"
+#include "map/server/lineage_service.h"
 #include "map/server/segment_authority.h"
 #include "map/server/server_monitor.h"
 #include "map/server_ping.h"
@@ -54,6 +55,7 @@ struct Term {
   ServerMonitor monitor;
   ClusterUpgrader upgrader;
   SegmentAuthority authority;
+  LineageService lineage{committer};
   AdminService admin;
 };
 
@@ -85,6 +87,7 @@ class MapServer::Impl {
     Route(kReadManifest, &Term::authority, &SegmentAuthority::ReadManifest);
     Route(kSwapManifest, &Term::authority, &SegmentAuthority::SwapManifest);
     Route(kFindUnregisteredSegments, &Term::authority, &SegmentAuthority::FindUnregisteredSegments);
+    Route(kCheckLineage, &Term::lineage, &LineageService::CheckLineage, kValidAfterTerm);
     Route(kGetSpaceUsage, &Term::admin, &AdminService::GetSpaceUsage);
     Route(kSetPoolQuota, &Term::admin, &AdminService::SetPoolQuota);
     Route(kSetPoolCoding, &Term::admin, &AdminService::SetPoolCoding);

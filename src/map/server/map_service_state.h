@@ -17,6 +17,7 @@ struct MapServiceState {
   pb::Lineage lineage;
   std::string halt_reason;                    // See pb::MapHeadRecord.
   std::vector<uint64_t> applied_request_ids;  // The same.
+  std::vector<NodeId> mirror_node_ids;        // The same.
 };
 
 }  // namespace epochfs

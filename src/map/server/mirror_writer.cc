@@ -1,6 +1,6 @@
 #include "map/server/mirror_writer.h"
 
-#include <absl/container/btree_set.h>
+#include <fmt/format.h>
 
 #include "map/map_methods.h"
 #include "runtime/backoff.h"
@@ -25,7 +25,7 @@ void MirrorWriter::ListCandidates(const ClusterMap& map) {
   for (const auto& [node_id, node] : map.nodes()) {
     if (!node.is_up()) continue;
     (domains.insert(node.failure_domain()).second ? candidates_ : others)
-        .emplace_back(InstanceId{node.instance_id()}, node.name(), node.address(),
+        .emplace_back(node_id, InstanceId{node.instance_id()}, node.name(), node.address(),
                       node.starts().empty() ? pb::NodeStart() : *node.starts().rbegin());
   }
   std::ranges::move(others, std::back_inserter(candidates_));
@@ -66,6 +66,10 @@ void MirrorWriter::ChooseTargets() {
     }
     chosen.resize(target_count);
   }
+  for (const Candidate& candidate : candidates_) {
+    if (!IsVerified() && awaited_node_ids_.contains(candidate.node_id))
+      chosen.push_back(&candidate);
+  }
   std::erase_if(targets_, [&](const auto& entry) {
     return std::ranges::count(chosen, entry.first, &Candidate::instance_id) == 0;
   });
@@ -91,9 +95,34 @@ void MirrorWriter::Update(const ClusterMap& map, const BackupRecordSet& changed_
     for (auto& [instance_id, target] : targets_) target.is_current = false;
     records_changed_.NotifyAll();
   }
+  absl::erase_if(awaited_node_ids_, [&](NodeId node_id) {
+    return map.FindNode(node_id) == nullptr || map.FindNode(node_id)->is_lost();
+  });
   ListCandidates(map);
   ChooseTargets();
   if (replacement_task_.empty()) replacement_task_.Spawn(ReplaceFailingTargets());
+}
+
+Task<Status> MirrorWriter::WaitForVerification(Duration timeout) {
+  const TimePoint deadline = rpc_.runtime().GetDeadline(timeout);
+  while (!IsVerified()) {
+    if (timeout > 0s && co_await rpc_.runtime().WaitUntil(put_finished_, deadline)) continue;
+    co_return MakeError(ErrorCode::kUnavailable,
+                        "{} storage nodes with a copy of the map have not verified the leader",
+                        awaited_node_ids_.size());
+  }
+  co_return {};
+}
+
+std::vector<NodeId> MirrorWriter::ListWorkingMirrors() const {
+  std::vector<NodeId> node_ids;
+  for (const Candidate& candidate : candidates_) {
+    const auto entry = targets_.find(candidate.instance_id);
+    if (entry != targets_.end() && entry->second.has_accepted_put)
+      node_ids.push_back(candidate.node_id);
+  }
+  if (!IsVerified() || node_ids.size() < kReplicaCount) node_ids.clear();
+  return node_ids;
 }
 
 Task<> MirrorWriter::WaitUntilMirrored() {
@@ -137,8 +166,20 @@ Task<Status> MirrorWriter::WaitForCopies(uint64_t commit_number, Duration timeou
   co_return {};
 }
 
-std::vector<pb::HealthProblem> MirrorWriter::FindProblems() const {
+std::vector<pb::HealthProblem> MirrorWriter::FindProblems(const ClusterMap& map) const {
   std::vector<pb::HealthProblem> problems;
+  std::vector<std::string_view> down_names;
+  for (const NodeId node_id : awaited_node_ids_) {
+    if (const pb::NodeInfo* node = map.FindNode(node_id); node != nullptr && !node->is_up())
+      down_names.push_back(node->name());
+  }
+  if (down_names.size() >= kReplicaCount) {
+    problems.push_back(MakeHealthWarning(
+        pb::HealthProblem::NODE_DOWN,
+        fmt::format("the storage nodes {} have the latest copies of the map, so shards wait",
+                    fmt::join(down_names, ", ")),
+        "start all but two of them, or if a disk is gone: `epochfs node lost NAME`"));
+  }
   for (const Candidate& candidate : candidates_) {
     const auto entry = targets_.find(candidate.instance_id);
     if (entry == targets_.end()) continue;
@@ -175,6 +216,8 @@ Task<> MirrorWriter::RunSender(Candidate candidate, Target& target) {
     const auto response = co_await rpc_.Call(kPutBackupRecords, candidate.address, request);
     target.put_status = response ? Status() : std::unexpected(response.error());
     if (!response && response.error().code != ErrorCode::kStale) RecordFailure(candidate);
+    target.has_accepted_put = response || response.error().code == ErrorCode::kNoSpace;
+    if (target.has_accepted_put) awaited_node_ids_.erase(candidate.node_id);
     put_finished_.NotifyAll();
     if (response) {
       for (const auto& [key, record] : missing.records())

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/btree_set.h>
+
 #include <functional>
 #include <map>
 
@@ -12,6 +14,9 @@ namespace epochfs {
 
 // Keeps the BackupMirror of five storage nodes equal to the committed state. For each of them whose
 // puts fail or are slow, a spare node gets the state too.
+//
+// etcd records which nodes these are. A commit that a shard relies on is on three of them, so a new
+// leader is verified once all but two have accepted its lineage, or are lost or removed.
 class MirrorWriter {
  public:
   // `report_rollback` is called if a mirror holds newer state than etcd.
@@ -20,6 +25,15 @@ class MirrorWriter {
 
   // The newest version of every record passed to Update.
   const BackupRecordSet& records() const { return records_; }
+
+  // Call it before the first Update, with the nodes that etcd has recorded.
+  void RequireVerification(std::span<const NodeId> node_ids) {
+    awaited_node_ids_ = {node_ids.begin(), node_ids.end()};
+  }
+  // Fails with kUnavailable after `timeout`.
+  Task<Status> WaitForVerification(Duration timeout);
+  // Returns the nodes to record. It is empty before the verification, or if fewer than three work.
+  std::vector<NodeId> ListWorkingMirrors() const;
 
   // Chooses the nodes from `map`, and sends them `changed_records` in the background.
   void Update(const ClusterMap& map, const BackupRecordSet& changed_records);
@@ -30,11 +44,13 @@ class MirrorWriter {
   // If fewer than three nodes can store it, a node with a full disk counts too: it has recorded
   // that it lacks the commit, so a restore does not rely on its answer.
   Task<Status> WaitForCopies(uint64_t commit_number, Duration timeout);
-  // Returns a warning for each mirror whose disk has refused the latest put.
-  std::vector<pb::HealthProblem> FindProblems() const;
+  // Returns a warning for each mirror whose disk has refused the latest put, and one if the
+  // verification needs nodes that are down.
+  std::vector<pb::HealthProblem> FindProblems(const ClusterMap& map) const;
 
  private:
   struct Candidate {
+    NodeId node_id;
     InstanceId instance_id;
     std::string name;
     Address address;
@@ -46,10 +62,12 @@ class MirrorWriter {
     uint64_t commit_number = 0;
     uint64_t missed_commit_number = 0;  // The latest that the node has recorded as missing.
     bool is_current = false;
+    bool has_accepted_put = false;  // The latest one, also if the disk had no space for it.
     Status put_status;
     TaskScope sender;
   };
 
+  bool IsVerified() const { return awaited_node_ids_.size() < kReplicaCount; }
   void ListCandidates(const ClusterMap& map);
   // Returns the time until which the node counts as failing, which may be in the past.
   TimePoint GetFailureExpiry(const Candidate& candidate) const;
@@ -68,6 +86,7 @@ class MirrorWriter {
   std::map<std::string, std::pair<InstanceId, TimePoint>> failure_expiries_;  // By node name.
   bool has_new_failure_ = false;
   Condition failure_recorded_;
+  absl::btree_set<NodeId> awaited_node_ids_;
   std::map<InstanceId, Target> targets_;
   TaskScope replacement_task_;
 };

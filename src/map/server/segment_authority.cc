@@ -27,6 +27,7 @@ bool IsSwapApplied(const pb::ShardManifest& manifest, const pb::SwapManifestRequ
 Task<Result<pb::RegisterShardSegmentsResponse>> SegmentAuthority::RegisterSegments(
     const CallContext& context, const pb::RegisterShardSegmentsRequest& request) {
   const ShardId shard_id{request.shard_id()};
+  CO_RETURN_IF_ERROR(co_await committer_.WaitForVerification());
   // While the mirrors fail, each retry would otherwise register more segments.
   const Status mirror_status = co_await committer_.WaitForCopies();
   CO_ASSIGN_OR_RETURN(const pb::ShardManifest* current, FindManifest(shard_id));
@@ -71,6 +72,7 @@ Task<Result<pb::RegisterShardSegmentsResponse>> SegmentAuthority::RegisterSegmen
 
 Task<Result<pb::ShardManifest>> SegmentAuthority::ReadManifest(
     const CallContext& /*context*/, const pb::ReadManifestRequest& request) {
+  CO_RETURN_IF_ERROR(co_await committer_.WaitForVerification());
   CO_ASSIGN_OR_RETURN(const pb::ShardManifest* current, FindManifest(ShardId{request.shard_id()}));
   pb::ShardManifest manifest = *current;
   CO_RETURN_IF_ERROR(co_await committer_.Commit());
@@ -80,6 +82,7 @@ Task<Result<pb::ShardManifest>> SegmentAuthority::ReadManifest(
 Task<Result<pb::SwapManifestResponse>> SegmentAuthority::SwapManifest(
     const CallContext& context, const pb::SwapManifestRequest& request) {
   const ShardId shard_id{request.shard_id()};
+  CO_RETURN_IF_ERROR(co_await committer_.WaitForVerification());
   CO_ASSIGN_OR_RETURN(const pb::ShardManifest* current, FindManifest(shard_id));
   CO_RETURN_IF_ERROR(CheckWriter(shard_id, context.instance_id));
   if (request.body().size() > kMaxManifestBodySize) {
@@ -117,6 +120,7 @@ Task<Result<pb::SwapManifestResponse>> SegmentAuthority::SwapManifest(
 
 Task<Result<pb::FindUnregisteredSegmentsResponse>> SegmentAuthority::FindUnregisteredSegments(
     const CallContext& /*context*/, const pb::FindUnregisteredSegmentsRequest& request) {
+  CO_RETURN_IF_ERROR(co_await committer_.WaitForVerification());
   CO_RETURN_IF_ERROR(committer_.CheckNotBehind(Epoch{request.epoch()}));
   const MapServiceState& state = committer_.state();
   absl::flat_hash_set<uint64_t> registered_ids;

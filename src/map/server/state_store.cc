@@ -133,6 +133,7 @@ Task<Result<MapServiceState>> StateStore::Load(MapHistory& history) {
   state.halt_reason = head.halt_reason();
   state.applied_request_ids.assign(head.applied_request_ids().begin(),
                                    head.applied_request_ids().end());
+  for (const uint32_t id : head.mirror_node_ids()) state.mirror_node_ids.push_back(NodeId{id});
   RaiseSegmentCounter(state);
 
   // Deletes the chunks of a batch that the previous leader did not complete, and compacts.

@@ -1,17 +1,11 @@
 #include "storage/coding/stray_fragment_finder.h"
 
+#include "proto/storage.pb.h"
 #include "storage/store/segment_cursor.h"
 
 namespace epochfs {
 
 Task<Result<std::optional<StripeCode>>> StrayFragmentFinder::FindStrayCode(GroupId storage_id) {
-  const ReplicaGroup* group = node_epoch_.map().FindGroup(storage_id);
-  if (group != nullptr && !group->is_coded()) co_return std::nullopt;
-  if (group != nullptr && group->AreAllMembersTrusted()) {
-    const StripeCode code = group->code;
-    CO_ASSIGN_OR_RETURN(const bool is_missing, co_await IsAnyMissingOnMember(*group, storage_id));
-    co_return is_missing ? std::optional(code) : std::nullopt;
-  }
   SegmentCursor cursor(store_, storage_id);
   while (true) {
     CO_ASSIGN_OR_RETURN(std::vector<SegmentKey> keys, co_await cursor.ReadNextBatch());
@@ -21,20 +15,6 @@ Task<Result<std::optional<StripeCode>>> StrayFragmentFinder::FindStrayCode(Group
     CO_ASSIGN_OR_RETURN(const bool is_referenced, co_await IsAnyReferenced(std::move(keys)));
     if (is_referenced) co_return code;
   }
-}
-
-Task<Result<bool>> StrayFragmentFinder::IsAnyMissingOnMember(ReplicaGroup group,
-                                                             GroupId storage_id) {
-  const NodeId member_id = group.node_ids[GetFragmentIndex(storage_id)];
-  ReplicaDifference difference;
-  do {
-    CO_ASSIGN_OR_RETURN(difference, co_await copier_.ComparePage(group, storage_id, member_id,
-                                                                 difference.next_segment_id));
-    CO_ASSIGN_OR_RETURN(const bool is_referenced,
-                        co_await IsAnyReferenced(difference.local_only_segments));
-    if (is_referenced) co_return true;
-  } while (difference.next_segment_id != SegmentId{});
-  co_return false;
 }
 
 Task<Result<bool>> StrayFragmentFinder::IsAnyReferenced(std::vector<SegmentKey> keys) {

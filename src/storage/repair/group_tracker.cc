@@ -1,11 +1,13 @@
 #include "storage/repair/group_tracker.h"
 
-#include "storage/store/segment_cursor.h"
+#include "runtime/backoff.h"
 
 namespace epochfs {
 namespace {
 
 constexpr Duration kDeletionRetryInterval = 5s;
+// Each attempt lists the group on its members.
+constexpr Duration kMaxDeletionRetryInterval = 1min;
 
 void SetGroupVersion(pb::GroupVersion& message, GroupId group_id, uint64_t version) {
   message.set_group_id(ToInteger(group_id));
@@ -128,39 +130,42 @@ Task<> GroupTracker::CatchUpGroup(GroupId group_id, GroupState& state) {
 }
 
 Task<> GroupTracker::DeleteGroup(GroupId group_id, GroupState& state) {
-  while (!co_await TryDeleteGroup(group_id, state)) {
-    co_await follower_.runtime().Sleep(kDeletionRetryInterval);
+  Backoff backoff(follower_.runtime(), 1s, kMaxDeletionRetryInterval);
+  for (size_t logged_count = 0;; co_await backoff.Wait()) {
+    const Result<size_t> kept_count = co_await TryDeleteGroup(group_id);
+    if (!kept_count) continue;
+    const ReplicaGroup& group = *follower_.map().FindGroup(group_id);
+    SetStrayCode(group.is_coded() && *kept_count > 0 ? std::optional(group.code) : std::nullopt,
+                 state);
+    if (*kept_count == 0) break;
+    if (std::exchange(logged_count, *kept_count) == *kept_count) continue;
+    LOG(kWarning, "keeping {} referenced segments of group_id={} that a member lacks", *kept_count,
+        group_id);
   }
   state.is_finished = true;
   follower_.runtime().ReachTracePoint("storage.group_deleted");
 }
 
-Task<Status> GroupTracker::TryDeleteGroup(GroupId group_id, GroupState& state) {
+Task<Result<size_t>> GroupTracker::TryDeleteGroup(GroupId group_id) {
   CO_RETURN_IF_ERROR(co_await node_epoch_.WaitForAdoption(
       follower_.epoch(), follower_.runtime().GetTime() + kDeletionRetryInterval));
-  CO_RETURN_IF_ERROR(co_await UpdateStrayCode(group_id, state));
-  if (state.stray_code)
-    co_return MakeError(ErrorCode::kBusy, "the member of group_id={} lacks fragments", group_id);
-  SegmentCursor cursor(store_, group_id);
-  while (true) {
-    CO_ASSIGN_OR_RETURN(const std::vector<SegmentKey> keys, co_await cursor.ReadNextBatch());
-    if (keys.empty()) co_return {};
-    CO_RETURN_IF_ERROR(co_await store_.DeleteSegments(keys));
-  }
+  co_return co_await deleter_.DeleteReplica(*follower_.map().FindGroup(group_id), group_id);
 }
 
 Task<> GroupTracker::FindStrayFragments(GroupId group_id, GroupState& state) {
-  while (!co_await UpdateStrayCode(group_id, state) || state.stray_code) {
-    co_await follower_.runtime().Sleep(kDeletionRetryInterval);
+  for (;; co_await follower_.runtime().Sleep(kDeletionRetryInterval)) {
+    const Result<std::optional<StripeCode>> code = co_await stray_finder_.FindStrayCode(group_id);
+    if (!code) continue;
+    SetStrayCode(*code, state);
+    if (!state.stray_code) break;
   }
 }
 
-Task<Status> GroupTracker::UpdateStrayCode(GroupId group_id, GroupState& state) {
-  CO_ASSIGN_OR_RETURN(state.stray_code, co_await stray_finder_.FindStrayCode(group_id));
-  if (!state.stray_code) co_return {};
+void GroupTracker::SetStrayCode(std::optional<StripeCode> code, GroupState& state) {
+  state.stray_code = code;
+  if (!code) return;
   follower_.runtime().ReachTracePoint("storage.stray_fragments_found");
   heartbeats_.ScheduleHeartbeat();
-  co_return {};
 }
 
 }  // namespace epochfs

@@ -5,12 +5,14 @@
 #include "map/heartbeat_sender.h"
 #include "storage/coding/stray_fragment_finder.h"
 #include "storage/repair/member_comparer.h"
+#include "storage/repair/replica_deleter.h"
 
 namespace epochfs {
 
 // Follows the node's part in each replica group: it catches up where the node is an untrusted
 // member, compares replicas where it is trusted, and deletes the data of a group that it has left
-// once all of its members are trusted. For a coded group, `group_id` is a storage id.
+// once all of its members are trusted and list that data. For a coded group, `group_id` is a
+// storage id.
 //
 // A group that is not in the map at all is left to the orphan collector, so that a map which was
 // restored from an old backup deletes nothing.
@@ -18,13 +20,14 @@ class GroupTracker {
  public:
   GroupTracker(MapFollower& follower, NodeEpoch& node_epoch, LocalStore& store,
                GroupCatchUp& catch_up, MemberComparer& comparer, StrayFragmentFinder& stray_finder,
-               HeartbeatSender& heartbeats)
+               ReplicaDeleter& deleter, HeartbeatSender& heartbeats)
       : follower_(follower),
         node_epoch_(node_epoch),
         store_(store),
         catch_up_(catch_up),
         comparer_(comparer),
         stray_finder_(stray_finder),
+        deleter_(deleter),
         heartbeats_(heartbeats) {}
 
   // Requires that node_epoch has started.
@@ -57,9 +60,10 @@ class GroupTracker {
   void UpdateGroup(GroupId group_id);
   Task<> CatchUpGroup(GroupId group_id, GroupState& state);
   Task<> DeleteGroup(GroupId group_id, GroupState& state);
-  Task<Status> TryDeleteGroup(GroupId group_id, GroupState& state);
+  // Returns the result of ReplicaDeleter::DeleteReplica.
+  Task<Result<size_t>> TryDeleteGroup(GroupId group_id);
   Task<> FindStrayFragments(GroupId group_id, GroupState& state);
-  Task<Status> UpdateStrayCode(GroupId group_id, GroupState& state);
+  void SetStrayCode(std::optional<StripeCode> code, GroupState& state);
 
   MapFollower& follower_;
   NodeEpoch& node_epoch_;
@@ -67,6 +71,7 @@ class GroupTracker {
   GroupCatchUp& catch_up_;
   MemberComparer& comparer_;
   StrayFragmentFinder& stray_finder_;
+  ReplicaDeleter& deleter_;
   HeartbeatSender& heartbeats_;
   std::map<GroupId, GroupState> groups_;  // By storage id.
   MapFollower::Subscription subscription_;

@@ -5,11 +5,6 @@
 #include "storage/coding/fragment_rebuild.h"
 
 namespace epochfs {
-namespace {
-
-constexpr size_t kMaxLocalOnlyCount = 200'000;
-
-}  // namespace
 
 Task<Result<ReplicaDifference>> ReplicaCopier::ComparePage(const ReplicaGroup& group,
                                                            GroupId local_id, NodeId source,
@@ -33,7 +28,7 @@ Task<Result<ReplicaDifference>> ReplicaCopier::ComparePage(const ReplicaGroup& g
       if (match != remote.segments.end()) {
         if (match->second.length <= local.length) remote.segments.erase(match);
       } else if (is_in_remote_page(local.segment_id) &&
-                 difference.local_only_segments.size() < kMaxLocalOnlyCount) {
+                 difference.local_only_segments.size() < ReplicaDifference::kMaxLocalOnlyCount) {
         difference.local_only_segments.push_back({local_id, local.segment_id});
       }
     }

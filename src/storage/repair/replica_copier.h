@@ -11,8 +11,10 @@ namespace epochfs {
 
 // How the local replica of a group differs from another node's, within one page of its listing.
 struct ReplicaDifference {
+  static constexpr size_t kMaxLocalOnlyCount = 200'000;
+
   std::vector<SegmentSummary> longer_segments;  // As the other node has them.
-  std::vector<SegmentKey> local_only_segments;  // Truncated if there are very many.
+  std::vector<SegmentKey> local_only_segments;  // Truncated to kMaxLocalOnlyCount.
   SegmentId next_segment_id{};                  // Starts the next page; 0 after the last page.
   std::vector<SegmentId> detached_segment_ids;  // With detached records on the other node.
 };

@@ -112,13 +112,26 @@ std::vector<StorageCase> ListStorageCases() {
        [](Situation& it) { it.disk.identity.set_disk_id(0); }},
       {"rebuilt index", kOwn, kNewStore, [](Situation& it) { ++it.disk.store_disk_id; }},
 
-      {"started in a clone", kClone, kCurrent, [](Situation& it) { it.AddDiskStart(13); }},
+      {"started in a clone, and here too", kClone, kCurrent,
+       [](Situation& it) {
+         it.AddDiskStart(13);
+         it.AddMapStart(23);
+       }},
+      {"started twice in a clone, and here before a restore", kClone, kCurrent,
+       [](Situation& it) {
+         it.AddDiskStart(13);
+         it.AddDiskStart(14);
+         it.AddMapStart(23);
+         AddStart(*it.node.mutable_starts(), it.node.boot_count() + 1, 0);
+       }},
+      {"etcd has lost the last start, and passed its epoch", kMapIsOutdated, kCurrent,
+       [](Situation& it) { it.AddDiskStart(13); }},
       {"started in a clone with a later epoch, and here too", kClone, kCurrent,
        [](Situation& it) {
          MakeMapLoseLastStart(it);
          it.AddMapStart(23);
        }},
-      {"etcd has lost the last start", kOwn, kCurrent, MakeMapLoseLastStart},
+      {"etcd has lost the last start", kMapIsOutdated, kCurrent, MakeMapLoseLastStart},
       {"the same with the marker", kClone, kCurrent,
        [](Situation& it) {
          MakeMapLoseLastStart(it);

@@ -257,6 +257,30 @@ TEST_F(RestoreTest, ShardsRelyOnlyOnManifestsThatThreeMirrorsHave) {
   EXPECT_EQ(Call(kFindUnregisteredSegments, query).value().segment_ids_size(), 1);
 }
 
+TEST_F(RestoreTest, NewLeaderServesNoManifestUntilTheRecordedMirrorsVerifyIt) {
+  simulator.RunFor(5s);
+  std::vector<std::string> stopped_names;
+  for (const auto& [node_id, node] : map().nodes()) {
+    if (ToInteger(node_id) <= 4) stopped_names.push_back(node.name());
+  }
+  for (const std::string& name : stopped_names) GetProcess(name).Crash();
+  // The second leader loads a map in which the mirrors are down, and others could replace them.
+  for (int leader_count = 0; leader_count < 2; ++leader_count) {
+    for (SimulatedProcess* server : service.processes()) server->Restart();
+    AddStorageNodes(3);
+    simulator.RunFor(2min);
+    EXPECT_ERROR(Call(kReadManifest), ErrorCode::kUnavailable);
+    EXPECT_ERROR(SwapManifest(0, "body"), ErrorCode::kUnavailable);
+    EXPECT_ERROR(RegisterSegment(), ErrorCode::kUnavailable);
+  }
+  EXPECT_THAT(Call(kGetClusterStatus).value().problems(),
+              testing::Contains(testing::Property(&pb::HealthProblem::message,
+                                                  testing::HasSubstr("latest copies of the map"))));
+  GetProcess(stopped_names[0]).Restart();
+  ASSERT_OK(ChangeNode(stopped_names[1], pb::ChangeNodeRequest::DECLARE_LOST));
+  EXPECT_OK(Call(kReadManifest));
+}
+
 TEST_F(RestoreTest, SpareNodeReplacesMirrorsWithSlowDisks) {
   for (int index = 1; index <= 6; ++index) {
     const std::string name = fmt::format("s{}", index);
