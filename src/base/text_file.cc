@@ -18,13 +18,13 @@ namespace {
 constexpr size_t kMaxTextFileSize = 16 * kMiB;
 
 // Returns false, with errno set, on failure.
-bool WriteAndSync(const FileDescriptor& file, std::string_view content) {
+bool WriteContent(const FileDescriptor& file, std::string_view content) {
   while (!content.empty()) {
     const ssize_t written_size = write(file.get(), content.data(), content.size());
     if (written_size < 0) return false;
     content.remove_prefix(written_size);
   }
-  return fsync(file.get()) == 0;
+  return true;
 }
 
 // Gives `file` the owner and group of the file at `path`, if the caller may, and returns the
@@ -70,13 +70,32 @@ Status ReplaceTextFile(const std::string& path, std::string_view content, mode_t
   const FileDescriptor file(mkostemp(temporary_path.data(), O_CLOEXEC));
   if (!file.is_valid()) return MakeSystemError(errno, path);
   mode |= CopyOwner(path, file);
-  if (fchmod(file.get(), mode) != 0 || !WriteAndSync(file, content) ||
+  if (fchmod(file.get(), mode) != 0 || !WriteContent(file, content) || fsync(file.get()) != 0 ||
       rename(temporary_path.c_str(), path.c_str()) != 0) {
     const int error_number = errno;
     unlink(temporary_path.c_str());
     return MakeSystemError(error_number, path);
   }
   return SyncParentDirectory(path);
+}
+
+Status WriteOutputFile(const std::string& path, std::string_view content, mode_t mode) {
+  struct stat attributes{};
+  if (lstat(path.c_str(), &attributes) != 0 || S_ISREG(attributes.st_mode))
+    return ReplaceTextFile(path, content, mode);
+  // The kernel resolves the links, so that fs.protected_symlinks applies.
+  const FileDescriptor file(open(path.c_str(), O_WRONLY | O_CREAT | O_NOCTTY | O_CLOEXEC, mode));
+  if (!file.is_valid() || fstat(file.get(), &attributes) != 0) return MakeSystemError(errno, path);
+  // A standard output that was redirected to an unnamed file has no path to replace.
+  if (S_ISREG(attributes.st_mode) && attributes.st_nlink > 0) {
+    std::error_code error;
+    const std::string target_path =
+        std::filesystem::read_symlink(fmt::format("/proc/self/fd/{}", file.get()), error);
+    if (error) return MakeSystemError(error.value(), path);
+    return ReplaceTextFile(target_path, content, mode);
+  }
+  if (!WriteContent(file, content)) return MakeSystemError(errno, path);
+  return {};
 }
 
 Status CreateDirectoryTree(const std::string& path) {

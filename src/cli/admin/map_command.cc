@@ -1,7 +1,11 @@
 // `epochfs map backup` and `restore`
+#include <filesystem>
+
 #include "base/text_file.h"
 #include "cli/admin/admin_connection.h"
 #include "cli/commands.h"
+#include "map/backup_records.h"
+#include "map/lineage.h"
 
 namespace epochfs {
 namespace {
@@ -16,9 +20,25 @@ struct MapArguments {
   bool should_keep_keys = false;
 };
 
+// After etcd has lost state, the previous backup may be the only copy of its commits.
+Status CheckBackupIsSuperseded(const std::string& path, const pb::BackupRecords& backup) {
+  std::error_code error;
+  pb::BackupRecords previous;
+  if (!std::filesystem::is_regular_file(path, error) ||
+      !previous.ParseFromString(ReadTextFile(path).value_or("")) || !previous.has_lineage() ||
+      !BackupRecordSet().Merge(previous) || IncludesLineage(backup.lineage(), previous.lineage())) {
+    return {};
+  }
+  return MakeError(ErrorCode::kAlreadyExists,
+                   "{} is a backup with commits that etcd lacks. If etcd has lost its data, run "
+                   "`epochfs map restore`; otherwise move the file, or choose another path",
+                   path);
+}
+
 Task<Status> RunBackup(AdminConnection& connection, const MapArguments& arguments) {
   CO_ASSIGN_OR_RETURN(const pb::BackupRecords backup, co_await connection.Call(kGetBackupRecords));
-  co_return ReplaceTextFile(arguments.backup_path, backup.SerializeAsString(), 0600);
+  CO_RETURN_IF_ERROR(CheckBackupIsSuperseded(arguments.backup_path, backup));
+  co_return WriteOutputFile(arguments.backup_path, backup.SerializeAsString(), 0600);
 }
 
 // A map service without its state cannot tell whether a named admin key was revoked.

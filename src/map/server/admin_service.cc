@@ -85,7 +85,8 @@ Task<> AdminService::RunStatusBatches() {
 
 Task<Status> AdminService::CollectStatus(StatusBatch& batch) {
   TaskScope probes;
-  probes.Spawn(monitor_.ProbeAllServers());
+  std::vector<pb::HealthProblem> silences;
+  probes.Spawn([&]() -> Task<> { silences = co_await monitor_.ProbeAllServers(); });
   std::vector<pb::HealthProblem> peer_problems = co_await peers_.ProbeAllPeers();
   co_await probes.Join();
   CO_RETURN_IF_ERROR(co_await committer_.Commit());
@@ -108,6 +109,7 @@ Task<Status> AdminService::CollectStatus(StatusBatch& batch) {
   }
   batch.problems = FindProblems(peers_.FindProblems());
   batch.strict_problems = FindProblems(std::move(peer_problems));
+  std::ranges::move(silences, std::back_inserter(batch.strict_problems));
   for (const pb::Eviction& eviction : registry_.recent_evictions()) {
     if (Epoch{eviction.epoch()} <= map.epoch()) *status.add_recent_evictions() = eviction;
   }
@@ -183,6 +185,12 @@ Task<Result<pb::AddShardsResponse>> AdminService::AddShards(const CallContext& /
 
 Task<Result<pb::BackupRecords>> AdminService::GetBackup(
     const CallContext& /*context*/, const pb::GetBackupRecordsRequest& /*request*/) {
+  if (!committer_.committed_map().HasGroups()) {
+    co_return MakeError(ErrorCode::kBusy,
+                        "the map has no replica groups, so there is nothing to back up; start the "
+                        "storage nodes, and if etcd has lost its data, run `epochfs map restore`");
+  }
+  CO_RETURN_IF_ERROR(co_await committer_.WaitForVerification());
   CO_RETURN_IF_ERROR(co_await committer_.Commit());
   co_return committer_.backup().ToMessage();
 }

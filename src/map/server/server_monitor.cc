@@ -245,11 +245,26 @@ Task<Result<pb::EpochResponse>> ServerMonitor::ChangeNode(const CallContext& /*c
   co_return co_await committer_.CommitAndGetEpoch();
 }
 
-Task<> ServerMonitor::ProbeAllServers() {
+Task<std::vector<pb::HealthProblem>> ServerMonitor::ProbeAllServers() {
   TaskScope probes;
   for (const auto& [instance_id, server] : servers_) probes.Spawn(Probe(instance_id));
   co_await probes.Join();
   Reconcile();
+  std::vector<pb::HealthProblem> problems;
+  for (const auto& [id, server] : servers_) {
+    // A busy server may miss one ping, but then keeps sending heartbeats.
+    if (!server.has_ping_timed_out || detector_.GetLiveness(id) == Liveness::kFailed ||
+        (detector_.IsHeartbeatRecent(id) && detector_.GetHeartbeatDelay(id) == 0s)) {
+      continue;
+    }
+    const bool is_storage = server.node_id != NodeId{};
+    problems.push_back(MakeHealthWarning(
+        is_storage ? pb::HealthProblem::NODE_DOWN : pb::HealthProblem::METADATA_SERVER_DOWN,
+        fmt::format("{} {} does not answer", is_storage ? "storage node" : "metadata server",
+                    server.name),
+        "check its host and its network"));
+  }
+  co_return problems;
 }
 
 void ServerMonitor::ProbeLateServers() {
@@ -301,9 +316,10 @@ Task<> ServerMonitor::Probe(InstanceId instance_id) {
   if (detector_.GetLiveness(instance_id) == Liveness::kFailed) co_return;
   const Server& server = servers_.at(instance_id);
   const Status status = co_await PingServer(rpc_, server.address, server.name);
-  if (HasErrorCode(status, ErrorCode::kConnectionRefused) && servers_.contains(instance_id)) {
+  if (!servers_.contains(instance_id)) co_return;
+  servers_.at(instance_id).has_ping_timed_out = HasErrorCode(status, ErrorCode::kTimeout);
+  if (HasErrorCode(status, ErrorCode::kConnectionRefused))
     detector_.RecordRefusedConnection(instance_id);
-  }
 }
 
 Witnesses ServerMonitor::ChooseWitnesses(const Address& address) {

@@ -26,7 +26,8 @@ class ServerMonitor {
   // Call it once the state is loaded. It runs until it is cancelled.
   Task<> Run();
   // Marks the servers that refuse connections as down, without waiting for their heartbeats.
-  Task<> ProbeAllServers();
+  // Returns a problem for each other server that answers no ping and whose heartbeat is overdue.
+  Task<std::vector<pb::HealthProblem>> ProbeAllServers();
   // True if this leader has recently failed to reach servers in many failure domains that another
   // server did reach, or while it reached no server outside its own failure domain. A server that
   // answers its pings, but whose heartbeats do not arrive, counts too.
@@ -71,6 +72,7 @@ class ServerMonitor {
     // The observed time since which it has answered every probe, and sent no heartbeat. An answer
     // to another server's ping counts too.
     std::optional<Duration> first_answer_time;
+    bool has_ping_timed_out = false;  // That of the latest Probe.
     SymptomTracker missing_heartbeats;
   };
 
