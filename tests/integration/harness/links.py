@@ -9,9 +9,13 @@ def read_prose(page: Path) -> str:
     return re.sub(r"(?ms)^```.*?^```", "", page.read_text())
 
 
+def make_anchor(heading: str) -> str:
+    return re.sub(r"[^\w -]", "", heading.lower()).replace(" ", "-")
+
+
 def list_anchors(page: Path) -> set[str]:
     headings = re.findall(r"(?m)^#+ (.*)", read_prose(page))
-    return {re.sub(r"[^\w -]", "", heading.lower()).replace(" ", "-") for heading in headings}
+    return set(map(make_anchor, headings))
 
 
 def find_broken_links(pages: Iterable[Path]) -> list[str]:

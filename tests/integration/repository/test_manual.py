@@ -3,7 +3,7 @@
 import ast
 import re
 
-from harness.links import find_broken_links
+from harness.links import find_broken_links, make_anchor
 from harness.program import REPOSITORY_DIRECTORY
 
 
@@ -35,3 +35,12 @@ def test_known_issues_name_exactly_the_expected_failures() -> None:
         and any("mark.xfail" in ast.unparse(decorator) for decorator in node.decorator_list)
     }
     assert set(re.findall(r"`(test_\w+)`", page)) == expected_names
+
+
+def test_readme_ends_with_a_link_to_each_known_issue() -> None:
+    page = (REPOSITORY_DIRECTORY / "docs/known-issues.md").read_text()
+    expected_anchors = [make_anchor(heading) for heading in re.findall(r"(?m)^### (.*)", page)]
+    section = (REPOSITORY_DIRECTORY / "README.md").read_text().rpartition("\n## ")[2]
+    assert section.startswith("Known issues\n")
+    anchors = re.findall(r"(?m)^- \[.*\]\(docs/known-issues\.md#(.*)\)$", section)
+    assert sorted(anchors) == sorted(expected_anchors)
