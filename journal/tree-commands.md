@@ -19,7 +19,7 @@ Only the first was built.
 ## Decisions
 
 - **No state file.** The mtime is set last, so a copy with the source's size and mtime is complete. Each call is durable, so that holds after a crash too.
-  The same rule makes the second pass of a migration incremental.
+  That proved [too little evidence](bugs/equal-size-and-mtime.md), so a run now also compares the contents, and keeps a log to avoid repeating that.
 - **`DESTINATION` is the copy itself.** With the rule of `cp`, a repeated command would copy into the first run's result. The price is that a user
   who names the parent would merge into it, so a destination that shares no name with the source is refused.
 - **Each thread goes depth first.** A breadth-first walk keeps a whole level of directories open.

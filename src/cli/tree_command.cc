@@ -40,7 +40,7 @@ std::string FormatProgress(const tree::Progress& progress, bool is_copy, double 
 }
 
 Status RunTreeCommand(const TreeArguments& arguments) {
-  rlimit descriptor_limit = {};  // Each thread keeps its ancestor directories open.
+  rlimit descriptor_limit = {};  // A low limit makes the walk open directories repeatedly.
   getrlimit(RLIMIT_NOFILE, &descriptor_limit);
   descriptor_limit.rlim_cur = descriptor_limit.rlim_max;
   setrlimit(RLIMIT_NOFILE, &descriptor_limit);
@@ -97,7 +97,7 @@ TreeArguments& SetTreeHandler(Command command) {
 
 void AddTreeCommands(Command root) {
   Command copy = root.AddCommand("copy-tree", "Copy a tree in parallel, or resume such a copy",
-                                 "epochfs copy-tree /old/genomics /mnt/lab/groups/genomics");
+                                 "epochfs copy-tree /old/genomics /mnt/lab/groups/genomics/data");
   TreeArguments& copy_arguments = SetTreeHandler(copy);
   copy.AddOption("SOURCE", &copy_arguments.path, "A path on this host").SetRequired();
   copy.AddOption("DESTINATION", &copy_arguments.destination_path.emplace(),

@@ -8,6 +8,8 @@
 #include <algorithm>
 #include <array>
 #include <cerrno>
+#include <fstream>
+#include <limits>
 #include <map>
 #include <ranges>
 
@@ -21,11 +23,38 @@ constexpr std::string_view kSecurityPrefix = "security.";
 bool IsPortable(std::string_view name) {
   constexpr auto kPrefixes =
       std::to_array<std::string_view>({"user.", "trusted.", kSecurityPrefix, "system.posix_acl_"});
+  // XFS lists each ACL a second time, in its stored format. An EVM signature covers the inode
+  // number.
+  if (name.starts_with("trusted.SGI_") || name == "security.evm") return false;
   return std::ranges::any_of(kPrefixes, [name](auto prefix) { return name.starts_with(prefix); });
 }
 
+// The host's security module labels new files, and refuses the label's removal.
+bool IsSecurityLabel(std::string_view name) {
+  return name.starts_with(kSecurityPrefix) && name != "security.capability";
+}
+
+// Root of a user namespace that maps only some ids is an ordinary user of the host.
+bool IsOrdinaryUser() {
+  static const bool is_ordinary = [] {
+    uid_t first_id = 0;
+    uid_t first_outer_id = 0;
+    uid_t id_count = 0;
+    std::ifstream map("/proc/self/uid_map");
+    return geteuid() != 0 || (map >> first_id >> first_outer_id >> id_count &&
+                              id_count != std::numeric_limits<uid_t>::max());
+  }();
+  return is_ordinary;
+}
+
 // Returns whether a failed call lacked only a privilege that the caller is not expected to have.
-bool IsDeniedToOrdinaryUser() { return errno == EPERM && geteuid() != 0; }
+// An id that its user namespace does not map gives EINVAL.
+bool IsDeniedToOrdinaryUser() {
+  const int error = errno;
+  const bool is_denied = (error == EPERM || error == EINVAL) && IsOrdinaryUser();
+  errno = error;
+  return is_denied;
+}
 
 Result<ExtendedAttributes> ReadExtendedAttributes(const HostFile& file) {
   const std::string path = file.GetStablePath();
@@ -61,9 +90,7 @@ Result<bool> CopyExtendedAttributes(const HostFile& source, const HostFile& dest
         CheckSystemCall(chmod(path.c_str(), mode | S_IWUSR), "cannot make the copy writable"));
   }
   for (const auto& [name, value] : current) {
-    // The host's security module labels new files, and refuses the label's removal.
-    const bool is_label = name.starts_with(kSecurityPrefix) && name != "security.capability";
-    if (expected.contains(name) || is_label) continue;
+    if (expected.contains(name) || IsSecurityLabel(name)) continue;
     const std::string action = fmt::format("cannot remove the extended attribute {:?}", name);
     RETURN_IF_ERROR(CheckSystemCall(removexattr(path.c_str(), name.c_str()), action));
   }
@@ -75,19 +102,24 @@ Result<bool> CopyExtendedAttributes(const HostFile& source, const HostFile& dest
     const std::string action = fmt::format("cannot set the extended attribute {:?}", name);
     const int result = setxattr(path.c_str(), name.c_str(), value.data(), value.size(), 0);
     if (result < 0 && name.starts_with(kSecurityPrefix) && IsDeniedToOrdinaryUser()) continue;
+    if (result < 0 && errno == ENOSPC) {  // Also the error for a limit of one inode.
+      return MakeError(ErrorCode::kIo, "{} of {} bytes: the destination file has no space for it",
+                       action, value.size());
+    }
     RETURN_IF_ERROR(CheckSystemCall(result, action));
   }
   return true;
 }
 
 Status CopyOwner(const struct stat& source, const std::string& path) {
-  constexpr auto kUnchangedOwner = static_cast<uid_t>(-1);
-  if (chown(path.c_str(), source.st_uid, source.st_gid) == 0) return {};
-  if (IsDeniedToOrdinaryUser() &&
-      (chown(path.c_str(), kUnchangedOwner, source.st_gid) == 0 || IsDeniedToOrdinaryUser())) {
-    return {};
+  constexpr auto kUnchangedId = static_cast<uid_t>(-1);
+  for (const auto& [owner, group] :
+       {std::pair(source.st_uid, source.st_gid), std::pair(kUnchangedId, source.st_gid),
+        std::pair(source.st_uid, kUnchangedId)}) {
+    if (chown(path.c_str(), owner, group) == 0) break;
+    if (!IsDeniedToOrdinaryUser()) return MakeSystemError(errno, "cannot set the owner");
   }
-  return MakeSystemError(errno, "cannot set the owner");
+  return {};
 }
 
 Result<struct stat> ReadStatus(const HostFile& copy) {
@@ -95,6 +127,13 @@ Result<struct stat> ReadStatus(const HostFile& copy) {
   RETURN_IF_ERROR(
       CheckSystemCall(fstat(copy.descriptor.get(), &status), "cannot read the copy's attributes"));
   return status;
+}
+
+mode_t GetModeOfCopy(const struct stat& source, const struct stat& copy) {
+  mode_t mode = source.st_mode & ALLPERMS;
+  if (copy.st_uid != source.st_uid) mode &= ~S_ISUID;
+  if (copy.st_gid != source.st_gid) mode &= ~S_ISGID;
+  return mode;
 }
 
 // Copies all attributes but the times. `current` has the owner and the mode of `destination`.
@@ -112,9 +151,7 @@ Status CopyPermissions(const HostFile& source, const HostFile& destination, stru
     ASSIGN_OR_RETURN(current, ReadStatus(destination));
   }
 
-  mode_t mode = expected.st_mode & ALLPERMS;
-  if (current.st_uid != expected.st_uid) mode &= ~S_ISUID;
-  if (current.st_gid != expected.st_gid) mode &= ~S_ISGID;
+  const mode_t mode = GetModeOfCopy(expected, current);
   if (S_ISLNK(expected.st_mode) || (current.st_mode & ALLPERMS) == mode) return {};
   return CheckSystemCall(chmod(path.c_str(), mode), "cannot set the mode");
 }
@@ -139,6 +176,27 @@ Status CopyAttributesToNewFile(const HostFile& source, const HostFile& destinati
                                bool may_have_acl) {
   RETURN_IF_ERROR(CopyPermissions(source, destination, destination.status, may_have_acl));
   return CopyTimes(source, destination);
+}
+
+bool HasAttributesOfSource(const HostFile& source, const HostFile& destination) {
+  const struct stat& expected = source.status;
+  const struct stat& current = destination.status;
+  const bool is_root = geteuid() == 0;
+  const bool may_set_group =
+      is_root || expected.st_gid == getegid() || group_member(expected.st_gid) != 0;
+  if ((is_root && current.st_uid != expected.st_uid) ||
+      (may_set_group && current.st_gid != expected.st_gid) ||
+      (current.st_mode & ALLPERMS) != GetModeOfCopy(expected, current) ||
+      !HaveEqualTimes(current.st_mtim, expected.st_mtim)) {
+    return false;
+  }
+  const Result<ExtendedAttributes> expected_attributes = ReadExtendedAttributes(source);
+  Result<ExtendedAttributes> attributes = ReadExtendedAttributes(destination);
+  if (!expected_attributes || !attributes) return false;
+  std::erase_if(*attributes, [&](const auto& attribute) {
+    return IsSecurityLabel(attribute.first) && !expected_attributes->contains(attribute.first);
+  });
+  return *attributes == *expected_attributes;
 }
 
 bool MayHaveDefaultAcl(const HostFile& directory) {

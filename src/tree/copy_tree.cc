@@ -10,8 +10,11 @@
 #include <future>
 #include <mutex>
 #include <optional>
+#include <tuple>
 
 #include "tree/attributes.h"
+#include "tree/containment.h"
+#include "tree/directory_cache.h"
 #include "tree/file_copy.h"
 
 namespace epochfs::tree {
@@ -20,6 +23,19 @@ namespace {
 // Only a file's creation needs the directory's lock.
 constexpr uint32_t kThreadsPerDirectory = 16;
 
+using InodeKey = std::tuple<dev_t, ino_t, int64_t, int64_t>;
+
+// A new file can reuse the number of a removed one, but has a later birth time and ctime.
+InodeKey ReadInodeKey(const HostFile& file) {
+  const struct stat& status = file.status;
+  struct statx birth = {};
+  if (statx(file.descriptor.get(), "", AT_EMPTY_PATH, STATX_BTIME, &birth) == 0 &&
+      (birth.stx_mask & STATX_BTIME) != 0 && birth.stx_btime.tv_sec != 0) {
+    return {status.st_dev, status.st_ino, birth.stx_btime.tv_sec, birth.stx_btime.tv_nsec};
+  }
+  return {status.st_dev, status.st_ino, status.st_ctim.tv_sec, status.st_ctim.tv_nsec};
+}
+
 // Remembers the first copy of each source inode with several names, until all of them are seen.
 class HardLinkTable {
  public:
@@ -27,13 +43,14 @@ class HardLinkTable {
   using CopyPath = std::optional<std::filesystem::path>;
 
   // For the inode's first name, returns none, and the caller must fulfill `promise`.
-  std::optional<std::shared_future<CopyPath>> FindOrAdd(const struct stat& source,
+  std::optional<std::shared_future<CopyPath>> FindOrAdd(const HostFile& source,
                                                         std::promise<CopyPath>& promise) {
+    const InodeKey key = ReadInodeKey(source);
     const std::scoped_lock lock(mutex_);
-    const auto [position, is_new] = inodes_.try_emplace({source.st_dev, source.st_ino});
+    const auto [position, is_new] = inodes_.try_emplace(key);
     Inode& inode = position->second;
     if (is_new) {
-      inode = {.first_copy = promise.get_future(), .unseen_name_count = source.st_nlink - 1};
+      inode = {.first_copy = promise.get_future(), .unseen_name_count = source.status.st_nlink - 1};
       return std::nullopt;
     }
     std::shared_future<CopyPath> first_copy = inode.first_copy;
@@ -48,20 +65,14 @@ class HardLinkTable {
   };
 
   std::mutex mutex_;
-  absl::flat_hash_map<std::pair<dev_t, ino_t>, Inode> inodes_;
+  absl::flat_hash_map<InodeKey, Inode> inodes_;
 };
 
 struct CopyContext {
-  Progress& progress;
+  FileCopyContext& files;
+  const HostFile& source_root;
   HardLinkTable hard_links;
 };
-
-// Two mounts of one EpochFS have different devices, but equal inode numbers and times.
-bool IsSameFile(const HostFile& first, const HostFile& second) {
-  return first.status.st_ino == second.status.st_ino &&
-         (first.status.st_dev == second.status.st_dev ||
-          HaveEqualTimes(first.status.st_ctim, second.status.st_ctim));
-}
 
 // Other users cannot enter a new directory before it has its final owner and mode.
 Result<HostFile> CreateOrOpenDirectory(const Location& location, const HostFile& source_root) {
@@ -95,61 +106,82 @@ DirectoryAccess ReadDirectoryAccess(const HostFile& directory) {
 
 class DirectoryCopier : public DirectoryVisitor {
  public:
-  static Result<std::unique_ptr<DirectoryVisitor>> Open(const Location& source_location,
-                                                        const Location& destination_location,
-                                                        const DirectoryCopier* parent,
+  // A name in a directory of the walk.
+  struct Entry {
+    CachedDirectory& parent;
+    const std::string& name;
+  };
+
+  static Result<std::unique_ptr<DirectoryVisitor>> Open(Entry source_entry, Entry destination_entry,
+                                                        DirectoryCopier* parent,
                                                         CopyContext& context) {
     ASSIGN_OR_RETURN(HostFile source,
-                     OpenHostFile(source_location, O_RDONLY | O_DIRECTORY, "cannot open"));
+                     source_entry.parent.OpenChild(source_entry.name, O_RDONLY | O_DIRECTORY));
+    if (parent != nullptr) RETURN_IF_ERROR(parent->root_->CheckIsNotDestination(source));
+    ASSIGN_OR_RETURN(const Handle destination_parent, destination_entry.parent.Open());
     ASSIGN_OR_RETURN(HostFile destination,
-                     CreateOrOpenDirectory(destination_location,
-                                           parent == nullptr ? source : parent->root_->source_));
-    return std::make_unique<DirectoryCopier>(std::move(source), std::move(destination), parent,
-                                             destination_location.name, context);
+                     CreateOrOpenDirectory(destination_parent->GetChild(destination_entry.name),
+                                           context.source_root));
+    return std::make_unique<DirectoryCopier>(source_entry, std::move(source), destination_entry,
+                                             std::move(destination), parent, context);
   }
 
-  DirectoryCopier(HostFile source, HostFile destination, const DirectoryCopier* parent,
-                  std::string name, CopyContext& context)
-      : source_(std::move(source)),
-        destination_(std::move(destination)),
-        access_(ReadDirectoryAccess(destination_)),
+  DirectoryCopier(Entry source_entry, HostFile source, Entry destination_entry,
+                  HostFile destination, DirectoryCopier* parent, CopyContext& context)
+      : access_(ReadDirectoryAccess(destination)),
+        source_(source_entry.parent, source_entry.name, std::move(source)),
+        destination_(destination_entry.parent, destination_entry.name, std::move(destination)),
         parent_(parent),
         root_(parent == nullptr ? this : parent->root_),
-        name_(std::move(name)),
         context_(context) {}
 
-  const HostFile& GetListedDirectory() const override { return source_; }
+  Result<std::vector<DirectoryEntry>> ListEntries() override { return source_.ListEntries(); }
 
   Status VisitNonDirectory(const std::string& name) override {
-    ASSIGN_OR_RETURN(const HostFile source,
-                     OpenHostFile(source_.GetChild(name), O_PATH, "cannot open"));
+    ASSIGN_OR_RETURN(const HostFile source, source_.OpenChild(name, O_PATH));
     if (S_ISDIR(source.status.st_mode)) {
       return MakeError(ErrorCode::kIsDirectory, "became a directory; repeat the command");
     }
-    const Location destination = destination_.GetChild(name);
+    ASSIGN_OR_RETURN(const Handle directory, destination_.Open());
+    const Location destination = directory->GetChild(name);
     if (source.status.st_nlink <= 1) {
-      return CopyNonDirectory(source, destination, access_, context_.progress);
+      return CopyNonDirectory(source, destination, access_, context_.files);
     }
     std::promise<HardLinkTable::CopyPath> promise;
-    if (const auto first_copy = context_.hard_links.FindOrAdd(source.status, promise)) {
+    if (const auto first_copy = context_.hard_links.FindOrAdd(source, promise)) {
       return LinkToFirstCopy(first_copy->get(), destination);
     }
-    Status status = CopyNonDirectory(source, destination, access_, context_.progress);
+    Status status = CopyNonDirectory(source, destination, access_, context_.files);
     promise.set_value(status ? HardLinkTable::CopyPath(GetRelativePath(name)) : std::nullopt);
     return status;
   }
 
   Result<std::unique_ptr<DirectoryVisitor>> EnterSubdirectory(const std::string& name) override {
-    return Open(source_.GetChild(name), destination_.GetChild(name), this, context_);
+    return Open({.parent = source_, .name = name}, {.parent = destination_, .name = name}, this,
+                context_);
   }
 
-  Status Finish(bool /*has_errors*/) override { return CopyAttributes(source_, destination_); }
+  Status Finish(bool /*has_errors*/) override {
+    ASSIGN_OR_RETURN(const Handle source, source_.Open());
+    ASSIGN_OR_RETURN(const Handle destination, destination_.Open());
+    return CopyAttributes(*source, *destination);
+  }
 
  private:
+  using Handle = CachedDirectory::Handle;
+
+  // A mount point or a rename can put the destination into the source, where IsInside missed it.
+  Status CheckIsNotDestination(const HostFile& source) {
+    if (source.status.st_ino != destination_.GetStatus().st_ino) return {};
+    ASSIGN_OR_RETURN(const Handle destination, destination_.Open());
+    if (!IsSameFile(source, *destination)) return {};
+    return MakeError(ErrorCode::kInvalidArgument, "is DESTINATION itself, so it is not copied");
+  }
+
   std::filesystem::path GetRelativePath(const std::string& name) const {
     std::filesystem::path path = name;
     for (const DirectoryCopier* next = this; next != root_; next = next->parent_) {
-      path = next->name_ / path;
+      path = next->destination_.GetName() / path;
     }
     return path;
   }
@@ -157,40 +189,24 @@ class DirectoryCopier : public DirectoryVisitor {
   Status LinkToFirstCopy(const HardLinkTable::CopyPath& path, const Location& destination) const {
     if (!path) return MakeError(ErrorCode::kIo, "the copy of its other hard link has failed");
     HostFile ancestor{};
-    const HostFile* directory = &root_->destination_;
+    ASSIGN_OR_RETURN(const Handle root, root_->destination_.Open());
+    const HostFile* directory = root.get();
     for (const std::filesystem::path& name : path->parent_path()) {
       ASSIGN_OR_RETURN(ancestor, OpenHostFile(directory->GetChild(name), O_PATH | O_DIRECTORY,
                                               "cannot open the copy of its other hard link"));
       directory = &ancestor;
     }
-    return CopyHardLink(directory->GetChild(path->filename()), destination, context_.progress);
+    return CopyHardLink(directory->GetChild(path->filename()), destination,
+                        context_.files.progress);
   }
 
-  const HostFile source_;
-  const HostFile destination_;
   const DirectoryAccess access_;  // Of destination_.
+  CachedDirectory source_;
+  CachedDirectory destination_;
   const DirectoryCopier* const parent_;
-  const DirectoryCopier* const root_;
-  const std::string name_;
+  DirectoryCopier* const root_;
   CopyContext& context_;
 };
-
-// Returns whether `location` is `source` or below it.
-bool IsInside(const Location& location, const HostFile& source) {
-  constexpr std::string_view kAction = "cannot open";
-  if (const Result<HostFile> file = OpenHostFile(location, O_PATH, kAction)) {
-    if (IsSameFile(*file, source)) return true;
-    if (location.name == "..") return IsInside(file->GetChild("."), source);
-  }
-  Result<HostFile> directory =
-      OpenHostFile({.directory = location.directory, .name = "."}, O_PATH, kAction);
-  while (directory && !IsSameFile(*directory, source)) {
-    Result<HostFile> parent = OpenHostFile(directory->GetChild(".."), O_PATH, kAction);
-    if (parent && IsSameFile(*parent, *directory)) return false;
-    directory = std::move(parent);
-  }
-  return directory.has_value();
-}
 
 // `cp -a` would copy into such a directory. Here it would get the source's entries and attributes.
 bool IsUnrelatedDirectory(const Location& destination, const HostFile& source) {
@@ -210,16 +226,18 @@ bool IsUnrelatedDirectory(const Location& destination, const HostFile& source) {
 
 Status CopyTree(const std::string& source_path, const std::string& destination_path,
                 uint32_t thread_count, Progress& progress) {
-  ASSIGN_OR_RETURN(const RootPath source_root, OpenRootPath(source_path));
-  ASSIGN_OR_RETURN(const RootPath destination_root, OpenRootPath(destination_path));
+  ASSIGN_OR_RETURN(RootPath source_root, OpenRootPath(source_path));
+  ASSIGN_OR_RETURN(RootPath destination_root, OpenRootPath(destination_path));
   const Location destination = destination_root.GetLocation();
   ASSIGN_OR_RETURN(const HostFile source,
                    OpenHostFile(source_root.GetLocation(), O_PATH,
                                 fmt::format("cannot copy {:?}", source_path)));
-  if (IsInside(destination, source)) {
+  DirectoryCache cache(thread_count);
+  if (IsInside(destination, source, cache)) {
     return MakeError(ErrorCode::kInvalidArgument, "cannot copy {:?} to {:?}, which is inside it",
                      source_path, destination_path);
   }
+  FileCopyContext files{.progress = progress, .log = CopyLog(destination_path)};
   if (!S_ISDIR(source.status.st_mode)) {
     if (destination_path.ends_with('/')) {
       return MakeError(ErrorCode::kNotDirectory,
@@ -231,7 +249,7 @@ Status CopyTree(const std::string& source_path, const std::string& destination_p
                      OpenHostFile({.directory = destination.directory, .name = "."}, O_PATH,
                                   "cannot open the destination's directory"));
     RemoveTemporaryFiles(parent, destination.name);
-    RecordOutcome(CopyNonDirectory(source, destination, DirectoryAccess(), progress), source_path,
+    RecordOutcome(CopyNonDirectory(source, destination, DirectoryAccess(), files), source_path,
                   progress);
     return {};
   }
@@ -241,10 +259,18 @@ Status CopyTree(const std::string& source_path, const std::string& destination_p
                      "of the copy itself, so append a new name to it",
                      destination_path, source_path);
   }
-  CopyContext context{.progress = progress};
+  CachedDirectory source_parent(cache, {.descriptor = std::move(source_root.parent)});
+  CachedDirectory destination_parent(cache, {.descriptor = std::move(destination_root.parent)});
+  CopyContext context{.files = files, .source_root = source};
   WalkInParallel(
-      DirectoryCopier::Open(source_root.GetLocation(), destination, nullptr, context), source_path,
-      {.thread_count = thread_count, .threads_per_directory = kThreadsPerDirectory}, progress);
+      DirectoryCopier::Open({.parent = source_parent, .name = source_root.name},
+                            {.parent = destination_parent, .name = destination_root.name}, nullptr,
+                            context),
+      source_path,
+      {.thread_count = cache.GetThreadCount(),
+       .threads_per_directory = kThreadsPerDirectory,
+       .stops_without_space = true},
+      progress);
   return {};
 }
 

@@ -7,6 +7,7 @@
 #include <algorithm>
 #include <cerrno>
 #include <cstdio>
+#include <cstring>
 #include <functional>
 #include <memory>
 #include <random>
@@ -27,6 +28,11 @@ std::unexpected<Error> MakeChangedError() {
   return MakeError(ErrorCode::kBusy, "was changed during the copy; repeat the command");
 }
 
+char* GetThreadBuffer() {
+  static thread_local const auto buffer = std::make_unique_for_overwrite<char[]>(kBufferSize);
+  return buffer.get();
+}
+
 // Returns the number of bytes copied, which is 0 only at the source's end.
 Result<ssize_t> CopyChunk(const HostFile& source, const HostFile& destination, off_t offset,
                           off_t length) {
@@ -38,11 +44,11 @@ Result<ssize_t> CopyChunk(const HostFile& source, const HostFile& destination, o
     RETURN_IF_ERROR(CheckSystemCall(count, "cannot copy the data"));
     return count;
   }
-  static thread_local const auto buffer = std::make_unique_for_overwrite<char[]>(kBufferSize);
+  char* const buffer = GetThreadBuffer();
   const ssize_t read_count =
-      pread(source.descriptor.get(), buffer.get(), std::min(length, kBufferSize), offset);
+      pread(source.descriptor.get(), buffer, std::min(length, kBufferSize), offset);
   RETURN_IF_ERROR(CheckSystemCall(read_count, "cannot read"));
-  const ssize_t count = pwrite(destination.descriptor.get(), buffer.get(), read_count, offset);
+  const ssize_t count = pwrite(destination.descriptor.get(), buffer, read_count, offset);
   RETURN_IF_ERROR(CheckSystemCall(count, "cannot write the copy"));
   return count;
 }
@@ -83,9 +89,14 @@ Result<std::string> ReadLinkTarget(const HostFile& link) {
   return target;
 }
 
+// The kernel has the attributes from the copy's last change. Outdated ones only match no later run.
+bool ReadCachedStatus(const HostFile& copy, struct stat& status) {
+  return fstatat(copy.descriptor.get(), "", &status, AT_EMPTY_PATH | AT_STATX_DONT_SYNC) == 0;
+}
+
 // Fails with kAlreadyExists and without an effect if `location` exists.
 Status CreateCopy(const HostFile& source, const Location& location, DirectoryAccess access,
-                  Progress& progress) {
+                  FileCopyContext& context) {
   constexpr std::string_view kAction = "cannot create the copy";
   const mode_t type = source.status.st_mode & S_IFMT;
   if (type == S_IFREG) {
@@ -99,13 +110,17 @@ Status CreateCopy(const HostFile& source, const Location& location, DirectoryAcc
         kPrivateMode | (access.is_private ? source.status.st_mode & ACCESSPERMS : 0);
     ASSIGN_OR_RETURN(HostFile copy,
                      OpenHostFile(location, O_WRONLY | O_CREAT | O_EXCL, kAction, mode));
-    Status status = CopyData(readable_source, copy, progress);
+    const bool is_recordable = CopyLog::IsRecordable(source.status);
+    Status status = CopyData(readable_source, copy, context.progress);
     if (status) status = CopyAttributesToNewFile(source, copy, access.may_have_default_acl);
     if (!status) {
       fchmod(copy.descriptor.get(), kPrivateMode);
       return status;
     }
-    return CheckSystemCall(close(copy.descriptor.Release()), "cannot write the copy");
+    const bool has_status = is_recordable && ReadCachedStatus(copy, copy.status);
+    RETURN_IF_ERROR(CheckSystemCall(close(copy.descriptor.Release()), "cannot write the copy"));
+    if (has_status) context.log.AddRecord(source.status, copy.status);
+    return {};
   }
   if (type == S_IFLNK) {
     ASSIGN_OR_RETURN(const std::string target, ReadLinkTarget(source));
@@ -121,20 +136,57 @@ Status CreateCopy(const HostFile& source, const Location& location, DirectoryAcc
   return CopyAttributes(source, copy);
 }
 
-bool IsUpToDate(const HostFile& source, const HostFile& copy) {
+// Returns the first offset of data at or after `offset`. Any error counts as data.
+off_t FindData(const FileDescriptor& file, off_t offset, off_t size) {
+  const off_t start = lseek(file.get(), offset, SEEK_DATA);
+  if (start >= 0) return start;
+  return errno == ENXIO ? size : offset;
+}
+
+// The sizes must be equal. Returns false after any error, which the replacement then reports.
+bool HaveEqualContents(const HostFile& source, const HostFile& copy) {
+  const off_t size = source.status.st_size;
+  if (size == 0) return true;
+  const FileDescriptor first(open(source.GetStablePath().c_str(), O_RDONLY | O_CLOEXEC));
+  const FileDescriptor second(open(copy.GetStablePath().c_str(), O_RDONLY | O_CLOEXEC | O_NOATIME));
+  constexpr off_t kChunkSize = kBufferSize / 2;
+  char* const first_chunk = GetThreadBuffer();
+  char* const second_chunk = first_chunk + kChunkSize;
+  for (off_t offset = 0; offset < size;) {
+    const ssize_t length = std::min(size - offset, kChunkSize);
+    if (pread(first.get(), first_chunk, length, offset) != length ||
+        pread(second.get(), second_chunk, length, offset) != length ||
+        std::memcmp(first_chunk, second_chunk, length) != 0) {
+      return false;
+    }
+    offset += length;
+    if (offset < size)
+      offset = std::min(FindData(first, offset, size), FindData(second, offset, size));
+  }
+  return true;
+}
+
+bool HasContentOfSource(const HostFile& source, const HostFile& copy, const CopyLog& log) {
   const struct stat& expected = source.status;
   const struct stat& current = copy.status;
-  // Further names of the copy must not get the source's attributes.
-  if ((current.st_mode & S_IFMT) != (expected.st_mode & S_IFMT) ||
-      current.st_nlink > expected.st_nlink) {
-    return false;
-  }
+  if ((current.st_mode & S_IFMT) != (expected.st_mode & S_IFMT)) return false;
   if (S_ISLNK(expected.st_mode)) {
     const Result<std::string> target = ReadLinkTarget(source);
     return target && target == ReadLinkTarget(copy);
   }
   if (!S_ISREG(expected.st_mode)) return current.st_rdev == expected.st_rdev;
-  return current.st_size == expected.st_size && HaveEqualTimes(current.st_mtim, expected.st_mtim);
+  return current.st_size == expected.st_size && HaveEqualTimes(current.st_mtim, expected.st_mtim) &&
+         (log.HasRecord(expected, current) || HaveEqualContents(source, copy));
+}
+
+// The other names of `copy` can belong to other source files, or be outside the destination.
+bool KeepLinkedCopy(const HostFile& source, const HostFile& copy, FileCopyContext& context) {
+  if (copy.status.st_nlink > source.status.st_nlink || !HasAttributesOfSource(source, copy) ||
+      !HasContentOfSource(source, copy, context.log)) {
+    return false;
+  }
+  const std::scoped_lock lock(context.mutex);
+  return context.kept_inodes.emplace(copy.status.st_dev, copy.status.st_ino).second;
 }
 
 Result<HostFile> OpenExistingCopy(const Location& destination) {
@@ -181,17 +233,23 @@ void RemoveTemporaryFiles(const HostFile& directory, const std::optional<std::st
 }
 
 Status CopyNonDirectory(const HostFile& source, const Location& destination, DirectoryAccess access,
-                        Progress& progress) {
+                        FileCopyContext& context) {
   const auto create = [&](const Location& location) {
-    return CreateCopy(source, location, access, progress);
+    return CreateCopy(source, location, access, context);
   };
   if (Status status = create(destination); !HasErrorCode(status, ErrorCode::kAlreadyExists)) {
     return status;
   }
   ASSIGN_OR_RETURN(const HostFile copy, OpenExistingCopy(destination));
-  if (!IsUpToDate(source, copy)) return ReplaceEntry(destination, create);
-  ++progress.unchanged_count;
-  return CopyAttributes(source, copy);
+  const bool is_recordable = S_ISREG(source.status.st_mode) && CopyLog::IsRecordable(source.status);
+  const bool is_linked = copy.status.st_nlink > 1;
+  if (is_linked ? !KeepLinkedCopy(source, copy, context)
+                : !HasContentOfSource(source, copy, context.log)) {
+    return ReplaceEntry(destination, create);
+  }
+  ++context.progress.unchanged_count;
+  if (is_recordable) context.log.AddRecord(source.status, copy.status);
+  return is_linked ? Status() : CopyAttributes(source, copy);
 }
 
 Status CopyHardLink(const Location& target, const Location& destination, Progress& progress) {

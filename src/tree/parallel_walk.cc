@@ -140,7 +140,7 @@ class Walk {
 
   std::optional<Job> StartDirectory(OpenDirectory* parent, const std::string& name,
                                     std::unique_ptr<DirectoryVisitor> visitor) {
-    Result<std::vector<DirectoryEntry>> entries = ListDirectory(visitor->GetListedDirectory());
+    Result<std::vector<DirectoryEntry>> entries = visitor->ListEntries();
     std::unique_lock lock(mutex_);
     OpenDirectory& directory = directories_.emplace_back(parent, name, std::move(visitor));
     directory.position = std::prev(directories_.end());
@@ -203,7 +203,9 @@ class Walk {
     std::filesystem::path path;
     if (!outcome) {
       directory.has_errors = true;
-      if (outcome.error().code == ErrorCode::kNoSpace) is_stopped_ = true;
+      if (options_.stops_without_space && outcome.error().code == ErrorCode::kNoSpace) {
+        is_stopped_ = true;
+      }
       path = GetPath(directory);
       if (!name.empty()) path /= name;
     }

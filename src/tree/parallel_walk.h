@@ -6,6 +6,7 @@
 #include <functional>
 #include <memory>
 #include <string>
+#include <vector>
 
 #include "base/result.h"
 #include "tree/host_file.h"
@@ -28,7 +29,7 @@ class DirectoryVisitor {
  public:
   virtual ~DirectoryVisitor() = default;
 
-  virtual const HostFile& GetListedDirectory() const = 0;
+  virtual Result<std::vector<DirectoryEntry>> ListEntries() = 0;
   virtual Status VisitNonDirectory(const std::string& name) = 0;
   // Returns null if nothing remains to be done for the subdirectory.
   virtual Result<std::unique_ptr<DirectoryVisitor>> EnterSubdirectory(const std::string& name) = 0;
@@ -40,11 +41,12 @@ struct WalkOptions {
   uint32_t thread_count;
   // Linux serializes the changes of one directory, so further threads would only wait there.
   uint32_t threads_per_directory;
+  bool stops_without_space = false;  // Whether an entry's kNoSpace ends the walk.
 };
 
-// Continues after an error, except that a lack of space or quota ends the walk. Each thread goes
-// depth first, so at most the thread count times the tree's depth of directories are open. The
-// threads work in different directories as long as there are enough.
+// Continues after an error. Each thread goes depth first, so at most the thread count times the
+// tree's depth of visitors exist. The threads work in different directories as long as there are
+// enough.
 // `root` is like a result of EnterSubdirectory, and `root_path` is for messages.
 void WalkInParallel(Result<std::unique_ptr<DirectoryVisitor>> root, const std::string& root_path,
                     const WalkOptions& options, Progress& progress);

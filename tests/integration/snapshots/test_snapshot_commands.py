@@ -2,6 +2,7 @@
 
 import os
 import re
+import shutil
 import subprocess
 from datetime import datetime, timezone
 from pathlib import Path
@@ -113,6 +114,7 @@ def run_backup_script(cluster: Cluster, source: Path, backup: Path, before_rsync
     environment = os.environ | {
         "PATH": f"{backup.parent}:{EPOCHFS.parent}:{os.environ['PATH']}",
         "EPOCHFS_CONFIG": str(cluster.config_path),
+        "STATE_DIRECTORY": str(backup.parent / "state"),
     }
     return subprocess.run(["sh", "-c", script, "sh", source, backup], env=environment).returncode
 
@@ -129,6 +131,34 @@ def test_backup_script_of_the_manual(
         assert describe_tree(backup) == expected != describe_tree(source)
         (source / removed_name).unlink()
     assert not (source / ".snapshots").exists()
+
+
+def test_backup_script_transfers_exactly_the_changed_files(
+    shared_cluster: Cluster, mounted_directories: tuple[Path, Path], tmp_path: Path
+) -> None:
+    source, backup = mounted_directories[0], tmp_path / "backup"
+
+    def write_version(name: str, content: str) -> None:
+        (source / name).parent.mkdir(exist_ok=True)
+        (source / name).write_text(content)
+        os.utime(source / name, (500_000_000, 500_000_000))
+
+    for index, name in enumerate(["#file\n", "old/file", "new/file", "type/file", "unchanged"]):
+        write_version(name, f"1.0.{index}")
+    assert run_backup_script(shared_cluster, source, backup) == 0
+    inode = (backup / "unchanged").stat().st_ino
+    write_version("#file\n", "2.0.0")
+    shutil.rmtree(source / "type")
+    write_version("type", "2.0.1")
+    (source / "old").rename(source / "temporary")
+    (source / "new").rename(source / "old")
+    (source / "temporary").rename(source / "new")
+
+    assert run_backup_script(shared_cluster, source, backup, "exit 1") != 0
+    for _ in range(2):
+        assert run_backup_script(shared_cluster, source, backup) == 0
+        assert describe_tree(backup) == describe_tree(source)
+        assert (backup / "unchanged").stat().st_ino == inode
 
 
 @pytest.mark.parametrize("signal", ["HUP", "INT", "TERM"])

@@ -32,7 +32,7 @@ class RecordingVisitor : public DirectoryVisitor {
     record_.max_open_count = std::max(record_.max_open_count, ++record_.open_count);
   }
 
-  const HostFile& GetListedDirectory() const override { return directory_; }
+  Result<std::vector<DirectoryEntry>> ListEntries() override { return ListDirectory(directory_); }
 
   Status VisitNonDirectory(const std::string& /*name*/) override {
     std::unique_lock lock(record_.mutex);

@@ -1,0 +1,208 @@
+"""The tree commands on other file systems, through other mounts and under a host's limits."""
+
+import fcntl
+import os
+import random
+import signal
+import stat
+import subprocess
+from collections.abc import Iterator
+from pathlib import Path
+
+import pytest
+
+from harness import EPOCHFS, Cluster, run_epochfs, wait_until
+from harness.acl import ACCESS_ACL, DEFAULT_ACL, encode_user_acl, read_acls
+from harness.program import DeferredCommand
+from harness.tree_commands import (
+    OTHER_USER_ID,
+    USER_ID,
+    assert_is_copy,
+    copy_tree,
+    create_many_files,
+    run_as_user,
+)
+from harness.trees import MIB, describe_tree
+
+MKFS_OPTIONS: dict[str, list[str]] = {"ext4": ["-b", "4096", "-O", "^ea_inode"], "xfs": []}
+
+Directories = tuple[Path, Path]
+
+
+@pytest.fixture
+def host_file_system(local_directory: Path, request: pytest.FixtureRequest) -> Iterator[Path]:
+    """The root of a new file system, whose type is the parameter."""
+    if not Path("/dev/loop-control").exists():
+        pytest.skip("no loop devices")
+    image_path, root = local_directory / "image", local_directory / "root"
+    with open(image_path, "wb") as image:
+        image.truncate(300 * MIB)  # The minimum of XFS.
+    options = MKFS_OPTIONS[request.param]
+    subprocess.run([f"/usr/sbin/mkfs.{request.param}", "-q", *options, image_path], check=True)
+    root.mkdir()
+    unmount = DeferredCommand("umount", root)
+    subprocess.run(["mount", "-o", "loop", image_path, root], check=True)
+    yield root
+    unmount.run()
+
+
+@pytest.mark.parametrize("host_file_system", ["xfs"], indirect=True)
+def test_acls_survive_repeated_copies_to_and_from_xfs(
+    host_file_system: Path, mounted_directories: Directories
+) -> None:
+    source, second_copy = (mounted_directories[0] / name for name in ("source", "copy"))
+    copy = host_file_system / "copy"
+    source.mkdir()
+    for name in ("plain", "shared"):
+        (source / name).touch()
+    os.setxattr(source / "shared", ACCESS_ACL, encode_user_acl([USER_ID], 6))
+    for directory in (source, host_file_system):
+        os.setxattr(directory, DEFAULT_ACL, encode_user_acl([OTHER_USER_ID], 7))
+    for _ in range(2):
+        copy_tree(source, copy)
+        for name in (".", "plain", "shared"):
+            assert read_acls(copy / name) == read_acls(source / name)
+
+    copy_tree(copy, second_copy)
+    assert_is_copy(source, second_copy)
+    os.removexattr(second_copy / "shared", ACCESS_ACL)
+    copy_tree(second_copy, host_file_system / "second")
+    assert read_acls(host_file_system / "second" / "shared") == {}
+
+
+@pytest.mark.parametrize("host_file_system", ["ext4"], indirect=True)
+def test_attribute_that_does_not_fit_stops_no_other_entry(
+    host_file_system: Path, mounted_directories: Directories
+) -> None:
+    source, copy = mounted_directories[0], host_file_system / "copy"
+    create_many_files(source, 4, 2)
+    for path in source.glob("*/file-1"):
+        os.setxattr(path, "user.provenance", bytes(8000))
+
+    result = run_epochfs("copy-tree", source, copy, "--threads", 1, check=False)
+
+    assert result.returncode == 1
+    assert result.stderr.count('"user.provenance" of 8000 bytes') == 4
+    expected, actual = describe_tree(source), describe_tree(copy)
+    assert {path for path in expected if actual.get(path) != expected[path]} == {
+        f"directory-{index}/file-1" for index in range(4)
+    }
+
+
+@pytest.mark.parametrize("host_file_system", ["ext4"], indirect=True)
+def test_file_with_a_reused_inode_number_gets_its_own_content(
+    host_file_system: Path, local_directory: Path
+) -> None:
+    source, copy = host_file_system / "source", local_directory / "copy"
+    for name in ("a", "b", "c"):
+        (source / name).mkdir(parents=True)
+    last, middle, first = (source / name for name in os.listdir(source))  # The walk's order.
+    (middle / "leased").touch()
+    (first / "old").write_text("old")
+    os.link(first / "old", host_file_system / "link")
+    inode = (first / "old").stat().st_ino
+    # The lease suspends the command at its open of that file.
+    with open(middle / "leased") as lease:
+        fcntl.fcntl(lease, fcntl.F_SETSIG, signal.SIGURG)
+        fcntl.fcntl(lease, fcntl.F_SETLEASE, fcntl.F_WRLCK)
+        process = subprocess.Popen([EPOCHFS, "copy-tree", "--threads", "1", source, copy])
+        wait_until(
+            lambda: fcntl.fcntl(lease, fcntl.F_GETLEASE) != fcntl.F_WRLCK, "the lease is breaking"
+        )
+        (first / "old").unlink()
+        (host_file_system / "link").unlink()
+        (first / "new").write_text("new")
+        assert (first / "new").stat().st_ino == inode
+        (first / "new").rename(last / "new")
+        os.link(last / "new", host_file_system / "link")
+
+    assert process.wait() == 0
+    assert (copy / last.name / "new").read_text() == "new"
+
+
+@pytest.mark.parametrize("mapping", ["--map-current-user", "--map-root-user"])
+def test_copy_in_a_user_namespace_belongs_to_the_caller(
+    local_directory: Path, mapping: str
+) -> None:
+    create_many_files(local_directory / "source", 1, 1)
+    (local_directory / "source" / "directory-0" / "link").chmod(0o6755)
+    os.chown(local_directory, USER_ID, USER_ID)
+    arguments = ("copy-tree", local_directory / "source", local_directory / "copy")
+
+    for _ in range(2):
+        result = run_as_user(*arguments, command_prefix=["unshare", mapping])
+        assert result.returncode == 0, result.stderr
+        for path in (local_directory / "copy").rglob("*"):
+            assert (path.stat().st_uid, stat.S_IMODE(path.stat().st_mode)) == (USER_ID, 0o755)
+
+
+def create_random_deep_tree(root: Path, generator: random.Random) -> None:
+    directories, files = [root], [root / "file"]
+    root.mkdir()
+    files[0].touch()
+    for index in range(600):
+        parent = directories[-1] if generator.random() < 0.97 else generator.choice(directories)
+        directories.append(parent / str(index))
+        directories[-1].mkdir()
+        if generator.random() < 0.2:
+            os.link(generator.choice(files), parent / f"link-{index}")
+        else:
+            files.append(parent / f"file-{index}")
+            files[-1].write_bytes(generator.randbytes(10))
+
+
+@pytest.mark.parametrize("seed, descriptor_limit", [(0, 20), (1, 64), (2, 128)])
+def test_deep_tree_under_a_low_descriptor_limit(
+    local_directory: Path, seed: int, descriptor_limit: int
+) -> None:
+    source, copy = local_directory / "source", local_directory / "copy"
+    create_random_deep_tree(source, random.Random(seed))
+    command = ["prlimit", f"--nofile={descriptor_limit}", str(EPOCHFS)]
+
+    for _ in range(2):
+        subprocess.run([*command, "copy-tree", source, copy], check=True)
+        assert_is_copy(source, copy)
+    subprocess.run([*command, "remove-tree", source], check=True)
+
+    assert os.listdir(local_directory) == ["copy"]
+
+
+def run_copy_with_bind_mount(
+    bound_directory: Path, mount_point: Path, source: Path, destination: Path
+) -> subprocess.CompletedProcess[str]:
+    script = 'mount --bind "$1" "$2" && exec timeout 60 "$0" copy-tree "$3" "$4"'
+    arguments = [EPOCHFS, bound_directory, mount_point, source, destination]
+    return subprocess.run(
+        ["unshare", "--mount", "sh", "-c", script, *arguments], capture_output=True, text=True
+    )
+
+
+@pytest.mark.parametrize("name", [".", "new"])
+def test_copy_into_itself_through_another_mount_is_refused(
+    shared_cluster: Cluster, local_directory: Path, mounted_directories: Directories, name: str
+) -> None:
+    source = mounted_directories[0]
+    (source / "a" / "b").mkdir(parents=True)
+    for directory in (source, source / "a" / "b"):
+        (directory / "file").write_text(directory.name)
+    expected = describe_tree(source)
+    mount = shared_cluster.mount("--subdirectory", f"/{source.name}/a/b")
+
+    results = [
+        run_copy_with_bind_mount(source / "a/b", local_directory, source, local_directory / name),
+        run_epochfs("copy-tree", source, mount / name, check=False),
+    ]
+
+    assert all("which is inside it" in result.stderr for result in results)
+    assert describe_tree(source) == expected
+
+
+def test_copy_skips_a_mount_of_its_destination_in_the_source(local_directory: Path) -> None:
+    source, copy = local_directory / "source", local_directory / "copy"
+    (source / "mount").mkdir(parents=True)
+    copy.mkdir()
+
+    result = run_copy_with_bind_mount(copy, source / "mount", source, copy)
+
+    assert "is DESTINATION itself" in result.stderr
+    assert os.listdir(copy) == []
