@@ -15,9 +15,9 @@ the address space or takes `exec_update_lock`. A readahead does not pin its thre
 | Access | Used for | Bound by | Runs on |
 | --- | --- | --- | --- |
 | `process_vm_writev` | A read into a mapping | `RevocableStore`, which every reply revokes first | The user's workers |
-| `process_vm_readv`, `/proc/TID/mem`, `maps`, `fd` | Buffers, AIO and io_uring entries, paths | `CallingThread::InspectMemoryUntil` drops the result unless the thread is still pinned | The user's workers |
+| `process_vm_readv`, `/proc/TID/mem`, `maps`, `fd`, `fdinfo` | Buffers, AIO and io_uring entries, paths, file positions | `CallingThread::InspectMemoryUntil` drops the result unless the thread is still pinned | The user's workers |
 | `process_vm_readv`, `cwd`, `mounts` | The path of a `stat` that the reply table may answer | The same thread sends the reply afterwards | A receiver thread |
-| `syscall`, `fdinfo`, `limits` of a caller | Its call, position and size limit | An unanswered request that is no flush and no page read | The event loop, receiver threads |
+| `syscall`, `stack`, `limits` and a `statx` of `fd/N` of a caller | Its call and size limit | An unanswered request that is no flush and no page read | The event loop, receiver threads |
 | `syscall`, `wchan` of any other thread | Whether it has applied a reply; a page read's call | `ReadBlockedCall`. The result only ends a wait | One worker for each thread |
 | `status`, `uid_map`, `gid_map` | Groups and capabilities | An unanswered request. The kernel checks permissions too | The event loop |
 | `status`, `schedstat` | State, signals, process id and CPU time | Nothing. They take no lock of the thread, and a reused id means that the first thread is past its reply | The event loop |
@@ -40,9 +40,22 @@ Only the last was built. It costs an `mmap`, a copy and a `munmap` for a read th
 
 Only root can abort a connection, which releases the callers without a reply. The store checks for that before each page, and a read after its end.
 
+## Cost
+
+Microseconds for one call, in three alternating runs on one mount. The host had a load average of about 100 on 32 cores, so only large differences show.
+
+| Call | 0.3.0 | Now |
+| --- | --- | --- |
+| Write of 4 KiB, CPU time of the mount | 354, 576, 178 | 361, 356, 163 |
+| Cached `read` of 8 MiB | 2,469, 2,853, 1,390 | 4,156, 4,486, 1,381 |
+| Cached `readv` of 8 MiB | 2,840, 4,440, 1,492 | 2,648, 5,669, 1,842 |
+
+Each request of a split `read` now waits for a worker that reads the position, which costs up to 70% on an overloaded host. `pread` needs no position.
+
 ## What remains
 
-These two are from reading the kernel, and no test has shown them.
+These are from reading the code and the kernel, and no test has shown them.
 
-- The event loop reads the `fdinfo` of a pinned caller's descriptor. If another thread has replaced that with an io_uring or epoll descriptor, the read takes its lock.
+- A receiver thread waits for a path's own page, if that stalls after the kernel has copied it. The event loop then takes over its work.
+- The `statx` of a descriptor waits for a file system that ignores `AT_STATX_DONT_SYNC`, such as 9p, if the call also names a file there.
 - A read of `status` holds the address space for some microseconds. If the process exits just then, the reader unmaps it, and waits for the writeback of its dirty pages.

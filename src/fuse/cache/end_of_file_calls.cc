@@ -50,7 +50,8 @@ Task<> RaiseBeyondWriteEnd(EndOfFileCall context, uint64_t end_offset) {
 Task<Result<bool>> MayBeRollback(EndOfFileCall context, uint64_t size) {
   const auto& [request, client, kernel_sizes, file, node] = context;
   if (!kernel_sizes.MayBeCachedSize(node, size)) co_return false;
-  CO_ASSIGN_OR_RETURN(const SystemCall call, co_await ReadSystemCall(request, node.inode()));
+  CO_ASSIGN_OR_RETURN(SystemCall call, co_await ReadSystemCall(request, node.inode()));
+  call = ConfirmSystemCall(request, call);
   if (call.type != SystemCall::Type::kUnknown && call.type != SystemCall::Type::kKernelThread)
     co_return call.type != SystemCall::Type::kSynchronous;
   // Before ftruncate, but not before a rollback, the kernel looks for capabilities to remove.
@@ -68,12 +69,16 @@ Task<Result<uint64_t>> WriteOrAppend(EndOfFileCall context, uint64_t offset, Wri
     return client.Write(file, is_append ? std::nullopt : std::optional(offset), data, condition,
                         &request.caller());
   };
-  if (!has_append_flag && is_below_cached_size) co_return co_await write(/*is_append=*/false);
+  if (request.is_correction() || (!has_append_flag && is_below_cached_size))
+    co_return co_await write(/*is_append=*/false);
   Result<uint64_t> result =
       co_await write(/*is_append=*/false, WriteCondition::kAtEndOfExclusiveStream);
   if (!HasErrorCode(result, ErrorCode::kVersionMismatch)) co_return result;
 
-  CO_ASSIGN_OR_RETURN(const SystemCall call, co_await ReadSystemCall(request, node.inode()));
+  CO_ASSIGN_OR_RETURN(SystemCall call, co_await ReadSystemCall(request, node.inode()));
+  // Only the cached size can be the offset of an append.
+  if (may_be_cached_size || has_append_flag || call.write_flags != 0)
+    call = ConfirmSystemCall(request, call);
   if (call.type == SystemCall::Type::kSynchronous || call.type == SystemCall::Type::kKernelThread) {
     co_return co_await write(/*is_append=*/(call.write_flags & RWF_APPEND) != 0 ||
                              (has_append_flag && (call.write_flags & kNoAppendWriteFlag) == 0));

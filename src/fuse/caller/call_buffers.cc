@@ -62,14 +62,15 @@ bool IsVectorCall(const SystemCall& call) {
                    {SYS_readv, SYS_preadv, SYS_preadv2, SYS_writev, SYS_pwritev, SYS_pwritev2});
 }
 
-std::optional<uint64_t> ReadCallOffset(CallerInspector& inspector, pid_t thread_id,
-                                       const SystemCall& call, InodeId inode) {
-  if (call.type != SystemCall::Type::kSynchronous || !IsReadCall(call)) return std::nullopt;
-  const bool uses_position =
-      HasNumber(call, {SYS_read, SYS_readv}) || call.arguments[3] == UINT64_MAX;
-  const auto position =
-      inspector.ReadFilePosition(thread_id, static_cast<int>(call.arguments[0]), inode);
-  return position && !uses_position ? call.arguments[3] : position;
+Task<std::optional<uint64_t>> ReadCallOffset(CallingThread& request, SystemCall call,
+                                             InodeId inode) {
+  if (call.type != SystemCall::Type::kSynchronous || !IsReadCall(call)) co_return std::nullopt;
+  if (!HasNumber(call, {SYS_read, SYS_readv}) && call.arguments[3] != UINT64_MAX)
+    co_return call.arguments[3];
+  const auto read_position = [=](CallerInspector& inspector, pid_t thread_id) {
+    return inspector.ReadFilePosition(thread_id, static_cast<int>(call.arguments[0]), inode);
+  };
+  co_return (co_await request.InspectCallMemory(read_position)).value_or(std::nullopt);
 }
 
 BufferList ReadBufferList(CallerInspector& inspector, pid_t thread_id, const SystemCall& call) {
@@ -86,13 +87,15 @@ BufferList ReadBufferList(CallerInspector& inspector, pid_t thread_id, const Sys
 std::vector<iocb> ReadAioRequests(CallerInspector& inspector, pid_t thread_id,
                                   const SystemCall& call) {
   constexpr uint64_t kMaxAioRequestCount = 65'536;  // The default of fs.aio-max-nr.
+  constexpr uint64_t kMaxRunSize = kMiB;
   std::vector<uint64_t> addresses = ReadWords(inspector, thread_id, call, call.arguments[2],
                                               std::min(call.arguments[1], kMaxAioRequestCount));
   std::ranges::sort(addresses);
+  addresses.erase(std::ranges::unique(addresses).begin(), addresses.end());
   std::vector<iocb> requests;
   // A read costs far more than its bytes, so one covers each run without a whole page in between.
   for (size_t begin = 0, end = 1; begin < addresses.size(); begin = end++) {
-    while (end < addresses.size() &&
+    while (end < addresses.size() && addresses[end] - addresses[begin] < kMaxRunSize &&
            std::cmp_less(addresses[end] - addresses[end - 1], getpagesize()))
       ++end;
     const std::vector<char> memory = inspector.ReadArray<char>(

@@ -4,7 +4,7 @@
 
 #include <linux/aio_abi.h>
 
-#include "fuse/caller/caller_inspector.h"
+#include "fuse/caller/calling_thread.h"
 #include "fuse/caller/io_uring_tracker.h"
 
 namespace epochfs::fuse {
@@ -20,13 +20,14 @@ bool IsWriteCall(const SystemCall& call);
 bool IsSpliceCall(const SystemCall& call);
 bool IsVectorCall(const SystemCall& call);
 
-// Returns the offset at which `call` has started, or nullopt unless it is a read of `inode`.
-std::optional<uint64_t> ReadCallOffset(CallerInspector& inspector, pid_t thread_id,
-                                       const SystemCall& call, InodeId inode);
+// Returns the offset at which the request's `call` has started, or nullopt unless it is a read of
+// `inode`.
+Task<std::optional<uint64_t>> ReadCallOffset(CallingThread& request, SystemCall call,
+                                             InodeId inode);
 // Returns none unless `call` is a read or a write. Reads memory only for a vector form.
 BufferList ReadBufferList(CallerInspector& inspector, pid_t thread_id, const SystemCall& call);
 
-// For a `call` of type kAio. The result is in no particular order.
+// For a `call` of type kAio. The result is in no particular order, and has no entry twice.
 std::vector<iocb> ReadAioRequests(CallerInspector& inspector, pid_t thread_id,
                                   const SystemCall& call);
 // Returns the submissions in `queues` that may be the call of `transfer`.

@@ -65,15 +65,17 @@ class CallerInspector {
   virtual bool IsBlockedOnPage(pid_t thread_id) = 0;
   // Returns nullopt for a thread that has yet to block. The type is relative to `inode`.
   virtual std::optional<SystemCall> ReadSystemCall(pid_t thread_id, InodeId inode) = 0;
+  // Returns whether the thread's kernel stack has a function whose name has one of `prefixes`.
+  virtual bool IsInKernelFunction(pid_t thread_id, std::span<const std::string_view> prefixes) = 0;
   // Returns the descriptors of files with a path.
   virtual std::vector<int> ListDescriptors(pid_t thread_id) = 0;
-  // Returns nullopt unless `descriptor` refers to `inode`.
-  virtual std::optional<uint64_t> ReadFilePosition(pid_t thread_id, int descriptor,
-                                                   InodeId inode) = 0;
   // `descriptor` may be AT_FDCWD. Returns an empty path on failure.
   virtual std::string ReadDescriptorPath(pid_t thread_id, int descriptor) = 0;
 
-  // These two can block on a page fault, so they must not run on the event loop.
+  // The next three can block without a limit, so they must not run on the event loop.
+  // Returns nullopt unless `descriptor` refers to `inode`. It takes the lock of an epoll instance.
+  virtual std::optional<uint64_t> ReadFilePosition(pid_t thread_id, int descriptor,
+                                                   InodeId inode) = 0;
   // Returns how many leading bytes of `buffers` it has copied to `target`.
   virtual size_t ReadMemory(pid_t thread_id, std::span<const iovec> buffers, iovec target) = 0;
   // Returns nullopt if not even the thread's mappings can be read.

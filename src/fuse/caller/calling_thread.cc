@@ -10,6 +10,9 @@ namespace {
 constexpr Duration kWarningInterval = 1min;
 constexpr Duration kMinSleepPollInterval = 10us;
 constexpr Duration kMaxSleepPollInterval = 30s;
+// Any one suffices, so the kernel's compiler may inline the others.
+constexpr auto kIoUringFunctions = std::to_array<std::string_view>(
+    {"tctx_task_work", "io_req_task_submit", "io_issue_sqe", "io_read", "io_write"});
 
 bool IsConnected(int device) {
   pollfd event{.fd = device};
@@ -56,6 +59,14 @@ Task<Result<SystemCall>> ReadSystemCall(CallingThread& request, InodeId inode) {
   }
   co_return MakeError(ErrorCode::kIo, "thread_id={} does not wait for its request",
                       request.thread_id());
+}
+
+SystemCall ConfirmSystemCall(CallingThread& request, const SystemCall& call) {
+  using enum SystemCall::Type;
+  const bool is_io_uring =
+      (call.type == kSynchronous || call.type == kAio) && !request.is_answered() &&
+      request.inspector().IsInKernelFunction(request.thread_id(), kIoUringFunctions);
+  return is_io_uring ? SystemCall{.type = kIoUring} : call;
 }
 
 Task<SystemCall> ReadSystemCallOrUnknown(CallingThread& request, InodeId inode) {

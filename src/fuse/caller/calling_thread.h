@@ -96,6 +96,11 @@ class CallingThread {
   void RequireImmediateReply() { needs_immediate_reply_ = true; }
   bool needs_immediate_reply() const { return needs_immediate_reply_; }
 
+  // For a write that replaces bytes which an earlier request of its call has applied. It is no
+  // append.
+  void MarkAsCorrection() { is_correction_ = true; }
+  bool is_correction() const { return is_correction_; }
+
   // Logs why the call fails, at most once a minute for each mount.
   void LogRefusal(InodeId inode, std::string_view reason) const;
 
@@ -114,6 +119,7 @@ class CallingThread {
   CallerContext& context_;
   std::shared_ptr<ThreadRecord> thread_;
   bool needs_immediate_reply_ = false;
+  bool is_correction_ = false;
   ThreadRecord::RequestTrace previous_trace_ = thread_->BeginRequest(inspector().ReadClock());
   std::optional<SystemCall> lookup_call_;
   std::shared_ptr<RevocableStore> store_;  // While a worker may use it.
@@ -124,5 +130,9 @@ class CallingThread {
 Task<Result<SystemCall>> ReadSystemCall(CallingThread& request, InodeId inode);
 // The same, but returns an unknown call instead of failing.
 Task<SystemCall> ReadSystemCallOrUnknown(CallingThread& request, InodeId inode);
+// io_uring can run a transfer at the end of any call of its thread, and /proc then still shows that
+// call. So pass a call through this before its arguments decide what a request writes or returns.
+// It reads the thread's kernel stack, which is too slow for every request.
+SystemCall ConfirmSystemCall(CallingThread& request, const SystemCall& call);
 
 }  // namespace epochfs::fuse

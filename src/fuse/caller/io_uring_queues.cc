@@ -30,6 +30,24 @@ io_uring_params ReadHeaderLayout() {
   return layout;
 }
 
+// Returns how many elements of `submissions` each entry may take. Only the ring's creator knows
+// whether it has IORING_SETUP_SQE128. The second half of such an entry is zero, except in a
+// command.
+std::vector<size_t> ListEntryStrides(std::span<const IoUringQueues::Submission> submissions,
+                                     size_t entry_count) {
+  const auto is_used = [](const IoUringQueues::Submission& submission) {
+    return std::ranges::any_of(std::as_bytes(std::span(&submission.entry, 1)),
+                               [](std::byte value) { return value != std::byte{}; });
+  };
+  if (submissions.size() < 2 * entry_count) return {1};
+  if (std::ranges::any_of(submissions.subspan(entry_count), is_used)) return {2};
+  for (size_t index = 1; index < entry_count; index += 2) {
+    if (is_used(submissions[index]) && submissions[index - 1].entry.opcode != IORING_OP_URING_CMD)
+      return {1};
+  }
+  return {1, 2};
+}
+
 // The kernel advances the head of a queue only at the end of the call that submits its entries.
 void MarkUnconsumed(const FileDescriptor& memory, uint64_t header_address,
                     std::span<IoUringQueues::Submission> submissions) {
@@ -50,9 +68,10 @@ void MarkUnconsumed(const FileDescriptor& memory, uint64_t header_address,
       memory, header_address + ((completions_end + kCacheLineSize - 1) & ~(kCacheLineSize - 1)),
       entry_count);
   const bool has_array = std::ranges::count(indexes, 0) != entry_count;
+  const std::vector<size_t> strides = ListEntryStrides(submissions, entry_count);
   for (uint32_t position = head; position != head + unconsumed_count; ++position) {
     const uint32_t index = position % entry_count;
-    submissions[index].may_be_unconsumed = true;
+    for (const size_t stride : strides) submissions[index * stride].may_be_unconsumed = true;
     if (!has_array || indexes[index] == index) continue;
     for (auto& submission : submissions) submission.may_be_unconsumed = true;
     return;

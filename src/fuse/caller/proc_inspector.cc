@@ -32,6 +32,13 @@ constexpr std::array kSynchronousCalls{
     SYS_write,    SYS_pwrite64, SYS_writev,          SYS_pwritev,  SYS_pwritev2,
     SYS_sendfile, SYS_splice,   SYS_copy_file_range, SYS_ftruncate};
 constexpr size_t kDescriptorArgumentCount = 3;
+// The kernel functions of those calls. Neither io_uring nor a core dump uses one.
+constexpr auto kSynchronousFunctions =
+    std::to_array<std::string_view>({"vfs_read", "vfs_write", "do_readv", "do_writev", "do_preadv",
+                                     "do_pwritev", "do_sendfile", "do_splice"});
+// The default action of any other signal ends the process.
+constexpr std::array kNonFatalSignals{SIGCHLD, SIGCONT, SIGSTOP, SIGTSTP,
+                                      SIGTTIN, SIGTTOU, SIGURG,  SIGWINCH};
 
 #ifdef __x86_64__
 // The i386 numbers of the calls that write, with their 64-bit numbers. A 64-bit thread can have a
@@ -181,6 +188,13 @@ class ProcInspector final : public CallerInspector {
     return ParseSystemCall(text, thread_id, inode);
   }
 
+  bool IsInKernelFunction(pid_t thread_id, std::span<const std::string_view> prefixes) override {
+    const std::string stack = ReadThreadFile(thread_id, "stack");
+    return std::ranges::any_of(prefixes, [&](std::string_view prefix) {
+      return stack.contains(fmt::format("] {}", prefix));
+    });
+  }
+
   // The fdinfo of a ring or an epoll instance takes a lock that the caller may hold.
   std::vector<int> ListDescriptors(pid_t thread_id) override {
     std::vector<int> descriptors;
@@ -238,7 +252,7 @@ bool ProcInspector::HasFatalSignalPending(pid_t thread_id) {
   const auto get_signal_set = [&](std::string_view field) {
     return ParseNumber(status, field, 16);
   };
-  const uint64_t unhandled_signals =
+  uint64_t unhandled_signals =
       (get_signal_set("\nSigPnd:") | get_signal_set("\nShdPnd:")) &
       ~(get_signal_set("\nSigBlk:") | get_signal_set("\nSigIgn:") | get_signal_set("\nSigCgt:"));
   // A tracer can suppress any other signal. Its process would then repeat a call that takes effect.
@@ -249,9 +263,9 @@ bool ProcInspector::HasFatalSignalPending(pid_t thread_id) {
   if (!kSeesEveryTracer || !status.contains("\nTracerPid:\t0\n"))
     return (unhandled_signals >> (SIGKILL - 1) & 1) != 0;
   // The kernel converts most unhandled signals to SIGKILL, but not while another signal is pending.
-  return std::ranges::any_of(
-      std::array{SIGKILL, SIGTERM, SIGINT, SIGQUIT, SIGHUP},
-      [&](int signal_number) { return (unhandled_signals >> (signal_number - 1) & 1) != 0; });
+  for (const int signal_number : kNonFatalSignals)
+    unhandled_signals &= ~(uint64_t{1} << (signal_number - 1));
+  return unhandled_signals != 0;
 }
 
 SystemCall ProcInspector::ParseSystemCall(std::string_view text, pid_t thread_id, InodeId inode) {
@@ -274,14 +288,18 @@ SystemCall ProcInspector::ParseSystemCall(std::string_view text, pid_t thread_id
   if (number == SYS_io_submit)
     return {.type = kAio, .arguments = arguments, .is_32_bit = is_32_bit};
   const auto refers_to_inode = [&](uint64_t argument) {
-    return ReadFilePosition(thread_id, static_cast<int>(argument), inode).has_value();
+    const auto file =
+        ReadFileIdentity(fmt::format("/proc/{}/fd/{}", thread_id, static_cast<int>(argument)));
+    return file && file->inode_number == ToInteger(inode);
   };
   // The other arguments of a 64-bit call with the same number can be leftovers of earlier calls.
   const size_t descriptor_count = is_32_bit ? 1 : kDescriptorArgumentCount;
   SystemCall call;
+  // Another thread may have closed or replaced the descriptor. The stack takes longer to read.
   const bool is_synchronous =
-      std::ranges::count(kSynchronousCalls, number) != 0 &&
-      std::ranges::any_of(std::span(fields).subspan(1, descriptor_count), refers_to_inode);
+      inode != InodeId{} && std::ranges::count(kSynchronousCalls, number) != 0 &&
+      (std::ranges::any_of(std::span(fields).subspan(1, descriptor_count), refers_to_inode) ||
+       IsInKernelFunction(thread_id, kSynchronousFunctions));
   if (!is_synchronous && may_be_32_bit) return call;
   if (is_synchronous) call.type = kSynchronous;
   if (is_synchronous && number == SYS_pwritev2)

@@ -71,8 +71,8 @@ Task<Result<SplitReads::SnapshotPointer>> SplitReads::ReadSnapshot(CallingThread
                                                                    size_t size) {
   CO_ASSIGN_OR_RETURN(const SystemCall call, co_await ReadSystemCall(request, file.inode));
   const uint64_t call_size = co_await ReadCallSize(request, call);
-  if (call_size <= size ||
-      ReadCallOffset(request.inspector(), request.thread_id(), call, file.inode) != offset)
+  if (call_size <= size || ConfirmSystemCall(request, call).type != call.type ||
+      co_await ReadCallOffset(request, call, file.inode) != offset)
     co_return nullptr;
   auto snapshot = std::make_unique<Snapshot>();
   snapshot->call_hash = call.ComputeHash();
@@ -107,8 +107,7 @@ Task<SplitReads::SnapshotPointer> SplitReads::ExtractSnapshot(CallingThread& req
   if (offset != snapshot->offset || offset + size > snapshot->end_offset) co_return nullptr;
   const SystemCall call = co_await ReadSystemCallOrUnknown(request, file.inode);
   if (call.ComputeHash() != snapshot->call_hash ||
-      ReadCallOffset(request.inspector(), request.thread_id(), call, file.inode) !=
-          snapshot->call_offset) {
+      co_await ReadCallOffset(request, call, file.inode) != snapshot->call_offset) {
     co_return nullptr;
   }
   co_return snapshot;

@@ -29,9 +29,19 @@ Task<Result<SplitWrites::PreparedWrite>> SplitWrites::PrepareWrite(CallingThread
   const pid_t thread_id = request.thread_id();
   if (!MayBeSplit(SystemCall(), data.size()) && !files_[file].remainders.contains(thread_id))
     co_return PreparedWrite{.data = data};
-  CO_ASSIGN_OR_RETURN(const SystemCall call, co_await ReadSystemCall(request, inode));
-  if (const auto is_applied = ContinueCall(file, thread_id, call, offset, data.size()))
-    co_return PreparedWrite{.data = *is_applied ? Bytes() : data};
+  CO_ASSIGN_OR_RETURN(SystemCall call, co_await ReadSystemCall(request, inode));
+  if (MayBeSplit(call, data.size()) || MayFillRequest(data.size(), max_request_page_count_))
+    call = ConfirmSystemCall(request, call);
+  if (const auto remainder = ContinueCall(file, thread_id, call, offset, data.size())) {
+    if (!remainder->is_applied) co_return PreparedWrite{.data = data};
+    // A registered buffer keeps its pages after its address has got other ones.
+    if (remainder->unverified_buffers.empty() ||
+        co_await StartsWithData(request, remainder->unverified_buffers, data)) {
+      co_return PreparedWrite();
+    }
+    request.MarkAsCorrection();
+    co_return PreparedWrite{.data = data};
+  }
   if (files_[file].lacks_remainders || !MayBeSplit(call, data.size()))
     co_return PreparedWrite{.data = data};
 
@@ -66,7 +76,10 @@ Task<Result<SplitWrites::PreparedWrite>> SplitWrites::PrepareWrite(CallingThread
   RecordRemainder(file, thread_id, call,
                   {.offset = offset + data.size(),
                    .size = size - data.size(),
-                   .is_applied = write->data.size() == size});
+                   .is_applied = write->data.size() == size,
+                   .unverified_buffers = call.type == SystemCall::Type::kIoUring
+                                             ? SliceBuffers(*buffers, data.size(), SIZE_MAX)
+                                             : BufferList()});
   co_return write;
 }
 
@@ -103,9 +116,9 @@ void SplitWrites::RecordFailure(FileHandle file, pid_t thread_id) {
   files_[file].remainders.erase(thread_id);
 }
 
-std::optional<bool> SplitWrites::ContinueCall(FileHandle file, pid_t thread_id,
-                                              const SystemCall& call, uint64_t offset,
-                                              size_t size) {
+std::optional<SplitWrites::Remainder> SplitWrites::ContinueCall(FileHandle file, pid_t thread_id,
+                                                                const SystemCall& call,
+                                                                uint64_t offset, size_t size) {
   const auto entry = files_[file].remainders.extract(thread_id);
   if (!entry) return std::nullopt;
   Remainder remainder = entry.mapped();
@@ -114,10 +127,11 @@ std::optional<bool> SplitWrites::ContinueCall(FileHandle file, pid_t thread_id,
   if (is_other_call || offset != remainder.offset || size > remainder.size.value_or(size))
     return std::nullopt;
   remainder.offset += size;
+  remainder.unverified_buffers = SliceBuffers(remainder.unverified_buffers, size, SIZE_MAX);
   if (remainder.size) *remainder.size -= size;
   if (remainder.size ? *remainder.size > 0 : MayBeSplit(call, size))
     RecordRemainder(file, thread_id, call, remainder);
-  return remainder.is_applied;
+  return entry.mapped();
 }
 
 void SplitWrites::RecordRemainder(FileHandle file, pid_t thread_id, const SystemCall& call,

@@ -15,8 +15,9 @@ namespace epochfs::fuse {
 // Makes a call atomic that the kernel splits into several write requests.
 //
 // The first request applies the data of the whole call, which it reads from the caller's memory,
-// and the others are only acknowledged. A call that cannot be read is applied request by request,
-// or refused if it is asynchronous and cannot be identified. See journal/split-writes.md.
+// and the others are only acknowledged, or compared for io_uring. A call that cannot be read is
+// applied request by request, or refused if it is asynchronous and cannot be identified. See
+// journal/split-writes.md.
 class SplitWrites {
  public:
   struct PreparedWrite {
@@ -48,15 +49,16 @@ class SplitWrites {
     uint64_t offset = 0;
     std::optional<uint64_t> size;  // Unset if it is unknown.
     bool is_applied = false;
+    BufferList unverified_buffers;  // Of an applied io_uring write, from `offset` on.
   };
   struct FileState {
     absl::flat_hash_map<pid_t, Remainder> remainders;
     bool lacks_remainders = false;  // There were too many, so any request may continue a call.
   };
 
-  // Returns nullopt if the request starts a call, or else whether it is already applied.
-  std::optional<bool> ContinueCall(FileHandle file, pid_t thread_id, const SystemCall& call,
-                                   uint64_t offset, size_t size);
+  // Returns nullopt if the request starts a call, or else the remainder that starts with it.
+  std::optional<Remainder> ContinueCall(FileHandle file, pid_t thread_id, const SystemCall& call,
+                                        uint64_t offset, size_t size);
   void RecordRemainder(FileHandle file, pid_t thread_id, const SystemCall& call,
                        Remainder remainder);
   // Returns all `size` bytes of a call, or only the first request's `data`.

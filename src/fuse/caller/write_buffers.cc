@@ -10,14 +10,10 @@ namespace {
 
 using FoundBuffers = Result<std::optional<BufferList>>;
 
-// An io_uring write with more buffers is found only by its queue entry.
-constexpr uint64_t kMaxAssumedBufferCount = 32;
 constexpr size_t kComparisonChunkSize = kMiB;
-
-// A buffer can start and end with a part of a page.
-bool MayFillRequest(size_t size, uint64_t buffer_count, uint64_t max_page_count) {
-  return (size / getpagesize()) + (2 * buffer_count) >= max_page_count;
-}
+constexpr auto kSubmissionFunctions = std::to_array<std::string_view>({"io_submit_sqes"});
+// Each stalled write can delay all later ones for this long, divided by those that run at once.
+constexpr Duration kLazyLoadStallDelay = 200ms;
 
 bool IsSplitAfter(const BufferList& buffers, const FirstWriteRequest& first) {
   const size_t page_size = getpagesize();
@@ -52,19 +48,21 @@ bool HasSameContent(CallerInspector& inspector, pid_t thread_id, const BufferLis
 }
 
 // The kernel is running one of `writes`, but no request tells which one. Returns nullopt if none
-// starts with `data`, and fails if different ones do.
+// starts with `data`, and fails if different ones do. All their buffer lists could take 1 GiB.
 FoundBuffers SelectWrite(CallerInspector& inspector, pid_t thread_id,
-                         std::vector<BufferList> writes, std::string_view data) {
-  std::erase_if(writes, [&](const BufferList& buffers) {
-    return GetBufferListSize(buffers) < data.size() ||
-           ReadBytes(inspector, thread_id, buffers, /*offset=*/0, data.size()) != data;
+                         const std::vector<SystemCall>& writes, std::string_view data) {
+  std::optional<BufferList> selected;
+  const bool is_unique = std::ranges::all_of(writes, [&](const SystemCall& call) {
+    BufferList buffers = ReadBufferList(inspector, thread_id, call);
+    if (GetBufferListSize(buffers) < data.size() ||
+        ReadBytes(inspector, thread_id, buffers, /*offset=*/0, data.size()) != data) {
+      return true;
+    }
+    if (selected) return HasSameContent(inspector, thread_id, *selected, buffers);
+    selected = std::move(buffers);
+    return true;
   });
-  if (writes.empty()) return std::nullopt;
-  if (std::all_of(writes.begin() + 1, writes.end(), [&](const BufferList& buffers) {
-        return HasSameContent(inspector, thread_id, writes.front(), buffers);
-      })) {
-    return writes.front();
-  }
+  if (is_unique) return selected;
   return MakeError(ErrorCode::kUnsupported,
                    "different writes of its batch start with the same size={} bytes, so it would "
                    "not be atomic; submit them separately",
@@ -87,15 +85,18 @@ FoundBuffers FindAioBuffers(CallerInspector& inspector, pid_t thread_id,
       })) {
     return BufferList();
   }
-  std::vector<BufferList> writes;
+  std::erase_if(calls, [&](const SystemCall& call) {
+    return !inspector.ReadFilePosition(thread_id, static_cast<int>(call.arguments[0]), first.inode);
+  });
+  if (calls.empty()) return std::nullopt;
+  bool has_split_write = false;
   for (const SystemCall& call : calls) {
-    if (inspector.ReadFilePosition(thread_id, static_cast<int>(call.arguments[0]), first.inode))
-      writes.push_back(ReadBufferList(inspector, thread_id, call));
+    const BufferList buffers = ReadBufferList(inspector, thread_id, call);
+    if (buffers.empty()) return std::nullopt;
+    has_split_write |= IsSplitAfter(buffers, first);
   }
-  if (writes.empty() || std::ranges::any_of(writes, &BufferList::empty)) return std::nullopt;
-  const auto is_split = [&](const BufferList& buffers) { return IsSplitAfter(buffers, first); };
-  if (std::ranges::none_of(writes, is_split)) return BufferList();
-  return SelectWrite(inspector, thread_id, std::move(writes), first.data.view());
+  if (!has_split_write) return BufferList();
+  return SelectWrite(inspector, thread_id, calls, first.data.view());
 }
 
 // Only a write that runs within its submission certainly still has its entry. Any other entry may
@@ -108,25 +109,28 @@ FoundBuffers FindIoUringBuffers(CallerInspector& inspector, pid_t thread_id,
   const size_t size = first.data.size();
   bool has_split_entry = false;
   bool has_complete_entry = false;
-  std::vector<BufferList> unconsumed_writes;
+  bool has_longer_write = false;
+  std::vector<SystemCall> unconsumed_writes;
   for (const auto& [entry, may_be_unconsumed] :
        FindSubmissions(inspector, thread_id, queues, first.inode, first.transfer)) {
-    BufferList buffers = ReadBufferList(inspector, thread_id, ToSystemCall(entry));
+    const BufferList buffers = ReadBufferList(inspector, thread_id, ToSystemCall(entry));
+    const uint64_t entry_size = GetBufferListSize(buffers);
     has_split_entry |= IsSplitAfter(buffers, first);
-    has_complete_entry |= GetBufferListSize(buffers) == size;
-    if (may_be_unconsumed && is_io_uring && !queues.is_worker)
-      unconsumed_writes.push_back(std::move(buffers));
+    has_complete_entry |= entry_size == size;
+    // Shorter writes of the queue are no evidence that this request ends its call.
+    if (!may_be_unconsumed || entry_size < size) continue;
+    has_longer_write |= entry_size > size;
+    unconsumed_writes.push_back(ToSystemCall(entry));
   }
-  if (!has_split_entry &&
-      (has_complete_entry || !MayFillRequest(size, kMaxAssumedBufferCount, first.max_page_count))) {
+  if (!has_split_entry && (has_complete_entry || !MayFillRequest(size, first.max_page_count))) {
     return BufferList();
   }
-  // Shorter writes of the queue are no evidence that this request ends its call.
-  std::erase_if(unconsumed_writes,
-                [&](const auto& buffers) { return GetBufferListSize(buffers) < size; });
-  const auto is_longer = [&](const auto& buffers) { return GetBufferListSize(buffers) > size; };
-  if (!unconsumed_writes.empty() && std::ranges::none_of(unconsumed_writes, is_longer))
-    return BufferList();
+  // A linked or repeated write runs later, beside the unconsumed entries of other writes.
+  if (!is_io_uring || queues.is_worker ||
+      !inspector.IsInKernelFunction(thread_id, kSubmissionFunctions)) {
+    unconsumed_writes.clear();
+  }
+  if (!unconsumed_writes.empty() && !has_longer_write) return BufferList();
   FoundBuffers buffers = SelectWrite(inspector, thread_id, unconsumed_writes, first.data.view());
   if (!buffers || *buffers) return buffers;
   return MakeError(ErrorCode::kUnsupported,
@@ -137,13 +141,18 @@ FoundBuffers FindIoUringBuffers(CallerInspector& inspector, pid_t thread_id,
 
 }  // namespace
 
+// A buffer can start and end with a part of a page.
+bool MayFillRequest(size_t size, uint64_t max_page_count, uint64_t buffer_count) {
+  return (size / getpagesize()) + (2 * buffer_count) >= max_page_count;
+}
+
 // Each page of a request has at least one byte.
 bool MayBeSplit(const SystemCall& call, size_t size, uint64_t max_page_count) {
   // A kernel thread has no buffers to read, and block devices and NFS promise no atomic write.
   if (size < max_page_count || call.type == SystemCall::Type::kKernelThread) return false;
   if (call.type != SystemCall::Type::kSynchronous) return true;
   const uint32_t buffer_count = IsVectorCall(call) ? static_cast<uint32_t>(call.arguments[2]) : 1;
-  return IsWriteCall(call) && MayFillRequest(size, buffer_count, max_page_count);
+  return IsWriteCall(call) && MayFillRequest(size, max_page_count, buffer_count);
 }
 
 Task<FoundBuffers> FindWriteBuffers(CallingThread& request, FirstWriteRequest first) {
@@ -168,20 +177,32 @@ Task<FoundBuffers> FindWriteBuffers(CallingThread& request, FirstWriteRequest fi
   co_return std::move(buffers).value_or(std::nullopt);
 }
 
-Task<Result<Bytes>> WriteBufferReader::CopyBuffers(Semaphore::Permit& memory) {
-  Semaphore* const semaphore = memory.get();
-  const auto run_copy = [&](ChunkCopy copy_chunk) -> Task<std::optional<size_t>> {
-    TaskScope stall_timer;
-    stall_timer.Spawn([&]() -> Task<> {
-      co_await request_.context().runtime.Sleep(CallingThread::kMemoryReadTimeout);
-      memory.reset();
-    });
-    const auto copied_size = co_await request_.InspectCallMemory(std::move(copy_chunk));
-    stall_timer.Cancel();
-    if (copied_size && semaphore != nullptr && !memory) memory = co_await semaphore->Acquire(size_);
-    co_return copied_size;
+Task<bool> StartsWithData(CallingThread& request, BufferList buffers, Bytes data) {
+  const auto compare_data = [buffers, data](CallerInspector& inspector, pid_t thread_id) {
+    return ReadBytes(inspector, thread_id, buffers, /*offset=*/0, data.size()) == data.view();
   };
-  co_return co_await ReadRange(0, size_, run_copy);
+  co_return (co_await request.InspectMemory(compare_data)).value_or(false);
+}
+
+Task<Result<Bytes>> WriteBufferReader::CopyBuffers(Semaphore::Permit& memory) {
+  co_return co_await ReadRange(0, size_, [&](ChunkCopy copy_chunk) {
+    return ReleaseMemoryDuringStall(request_.InspectCallMemory(std::move(copy_chunk)), memory,
+                                    size_, CallingThread::kMemoryReadTimeout);
+  });
+}
+
+Task<std::optional<size_t>> WriteBufferReader::ReleaseMemoryDuringStall(
+    Task<std::optional<size_t>> copy, Semaphore::Permit& memory, size_t size, Duration delay) {
+  Semaphore* const semaphore = memory.get();
+  TaskScope stall_timer;
+  stall_timer.Spawn([&]() -> Task<> {
+    co_await request_.context().runtime.Sleep(delay);
+    memory.reset();
+  });
+  const std::optional<size_t> copied_size = co_await copy;
+  stall_timer.Cancel();
+  if (copied_size && semaphore != nullptr && !memory) memory = co_await semaphore->Acquire(size);
+  co_return copied_size;
 }
 
 Task<Status> WriteBufferReader::SpoolBuffers() {
@@ -241,8 +262,8 @@ Task<Result<Bytes>> WriteBufferReader::LoadChunk(std::weak_ptr<WriteBufferReader
   if (WriteBufferReader* self = reader.lock().get()) {
     self->loads_.Spawn([=]() -> Task<> {
       const absl::Cleanup notify_writer = [&] { load->ended.Set(); };
-      if (!self->memory_)
-        self->memory_ = co_await memory->Acquire(std::min(self->size_, WriteData::kMaxLoadedSize));
+      const size_t memory_size = std::min(self->size_, WriteData::kMaxLoadedSize);
+      if (!self->memory_) self->memory_ = co_await memory->Acquire(memory_size);
       if (self->spool_) {
         load->chunk = co_await ComputeOnWorker(
             self->request_.context().workers,
@@ -250,8 +271,9 @@ Task<Result<Bytes>> WriteBufferReader::LoadChunk(std::weak_ptr<WriteBufferReader
         co_return;
       }
       // A page fault can wait for this write, which blocks its file. So each copy has a timeout.
-      load->chunk = co_await self->ReadRange(offset, length, [self](ChunkCopy copy_chunk) {
-        return self->request_.InspectMemory(std::move(copy_chunk));
+      load->chunk = co_await self->ReadRange(offset, length, [=](ChunkCopy copy_chunk) {
+        return self->ReleaseMemoryDuringStall(self->request_.InspectMemory(std::move(copy_chunk)),
+                                              self->memory_, memory_size, kLazyLoadStallDelay);
       });
     });
     co_await load->ended.Wait();

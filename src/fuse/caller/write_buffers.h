@@ -20,6 +20,9 @@ struct FirstWriteRequest {
   uint64_t max_page_count = 0;  // Of a request.
 };
 
+// Returns whether `size` bytes in `buffer_count` buffers can take all pages of a request. An
+// io_uring write with more buffers than the default is found only by its queue entry.
+bool MayFillRequest(size_t size, uint64_t max_page_count, uint64_t buffer_count = 32);
 // Returns false if a request of `size` bytes certainly ends `call`.
 bool MayBeSplit(const SystemCall& call, size_t size, uint64_t max_page_count);
 
@@ -28,6 +31,9 @@ bool MayBeSplit(const SystemCall& call, size_t size, uint64_t max_page_count);
 // AIO or io_uring write that it cannot identify; see journal/split-io-uring-writes.md.
 Task<Result<std::optional<BufferList>>> FindWriteBuffers(CallingThread& request,
                                                          FirstWriteRequest first);
+
+// Returns false if the caller's `buffers` are unreadable.
+Task<bool> StartsWithData(CallingThread& request, BufferList buffers, Bytes data);
 
 // Reads the first `size` bytes of `buffers`, of which the kernel has sent `prefix`. A read fails
 // with WriteData::kLoadErrorCode. `request` must outlive the reader.
@@ -42,7 +48,7 @@ class WriteBufferReader : public std::enable_shared_from_this<WriteBufferReader>
   // Copies all bytes to a SpoolFile, without a timeout. Later loads read that, and so never stall.
   Task<Status> SpoolBuffers();
   // The result may outlive the reader, and then fails. Its first load takes a part of `memory`, so
-  // a write that waits for its file holds none.
+  // a write that waits for its file holds none. Nor does one whose buffer stalls.
   WriteData MakeLazyData(Semaphore& memory);
 
  private:
@@ -50,6 +56,10 @@ class WriteBufferReader : public std::enable_shared_from_this<WriteBufferReader>
   using ChunkCopyRunner = std::function<Task<std::optional<size_t>>(ChunkCopy copy_chunk)>;
 
   Task<Result<Bytes>> ReadRange(size_t offset, size_t length, ChunkCopyRunner run_copy);
+  // Runs `copy`. If that exceeds `delay`, `memory` is released, and then acquired again for `size`.
+  Task<std::optional<size_t>> ReleaseMemoryDuringStall(Task<std::optional<size_t>> copy,
+                                                       Semaphore::Permit& memory, size_t size,
+                                                       Duration delay);
   static Task<Result<Bytes>> LoadChunk(std::weak_ptr<WriteBufferReader> reader, Semaphore* memory,
                                        size_t offset, size_t length);
 

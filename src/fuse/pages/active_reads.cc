@@ -55,25 +55,20 @@ bool MayPinBuffer(pid_t thread_id, int descriptor, std::optional<dev_t> ignored_
          (std::strtoul(&info[offset + kField.size()], nullptr, 8) & O_DIRECT) != 0;
 }
 
-// A read from a FUSE mount runs inside io_submit.
-std::vector<iovec> ReadAioBuffers(pid_t thread_id, const SystemCall& call) {
-  std::vector<iovec> buffers;
-  for (const iocb& request : ReadAioRequests(GetProcInspector(), thread_id, call)) {
-    if (const SystemCall read = ToSystemCall(request, call.is_32_bit); IsReadCall(read))
-      std::ranges::copy(ReadBufferList(GetProcInspector(), thread_id, read),
-                        std::back_inserter(buffers));
+// A read from a FUSE mount runs inside io_submit. The buffer lists of a batch could take 1 GiB.
+std::vector<SystemCall> ListPinningReads(pid_t thread_id, const SystemCall& call,
+                                         std::optional<dev_t> ignored_device) {
+  std::vector<SystemCall> reads;
+  if (call.type == SystemCall::Type::kAio) {
+    for (const iocb& request : ReadAioRequests(GetProcInspector(), thread_id, call)) {
+      if (const SystemCall read = ToSystemCall(request, call.is_32_bit); IsReadCall(read))
+        reads.push_back(read);
+    }
+  } else if (IsReadCall(call) &&
+             MayPinBuffer(thread_id, static_cast<int>(call.arguments[0]), ignored_device)) {
+    reads.push_back(call);
   }
-  return buffers;
-}
-
-std::vector<iovec> ReadPinnedBuffers(pid_t thread_id, const SystemCall& call,
-                                     std::optional<dev_t> ignored_device) {
-  if (call.type == SystemCall::Type::kAio) return ReadAioBuffers(thread_id, call);
-  if (!IsReadCall(call) ||
-      !MayPinBuffer(thread_id, static_cast<int>(call.arguments[0]), ignored_device)) {
-    return {};
-  }
-  return ReadBufferList(GetProcInspector(), thread_id, call);
+  return reads;
 }
 
 void AddBufferPages(const iovec& buffer, const SharedMapping& mapping, PagesByInode& pages) {
@@ -106,10 +101,13 @@ PagesByInode FindActiveReadBuffers(dev_t device,
     const pid_t process_id = process_by_thread.at(thread_id);
     std::optional<dev_t> ignored_device;
     if (known_processes.contains(process_id)) ignored_device = device;
-    const std::vector<iovec> buffers = ReadPinnedBuffers(thread_id, call, ignored_device);
-    if (buffers.empty()) continue;
-    for (const SharedMapping& mapping : ReadWritableMappings(thread_id, device)) {
-      for (const iovec& buffer : buffers) AddBufferPages(buffer, mapping, pages);
+    const std::vector<SystemCall> reads = ListPinningReads(thread_id, call, ignored_device);
+    if (reads.empty()) continue;
+    const std::vector<SharedMapping> mappings = ReadWritableMappings(thread_id, device);
+    for (const SystemCall& read : reads) {
+      for (const iovec& buffer : ReadBufferList(GetProcInspector(), thread_id, read)) {
+        for (const SharedMapping& mapping : mappings) AddBufferPages(buffer, mapping, pages);
+      }
     }
   }
   return pages;

@@ -64,7 +64,7 @@ class PageCache {
   bool MayHaveOlderPages(InodeId inode, ContentVersion version) const;
   // Returns whether the thread's process has read a page through a file that is open with O_RDWR.
   bool MayHaveWritableMapping(pid_t thread_id) const { return processes_.HasThread(thread_id); }
-  bool MayHaveAnyWritableMapping() const { return !processes_.empty(); }
+  bool MayHaveAnyWritableMapping() const { return !processes_.empty() || has_watched_pages(); }
 
   // See PageWatch. If this cannot keep a store, or a program may have missed one, it fails and
   // sends SIGBUS.

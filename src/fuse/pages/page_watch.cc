@@ -98,6 +98,7 @@ void PageWatch::RecordLoad(InodeId inode, PageRange range) {
   for (const RecordIterator record : FindRecords(inode, range)) {
     RemovePagesIf(record, range, [&](Page& page) {
       page.state = State::kReloaded;
+      if (!page.content.empty()) reloaded_version_ = std::max(reloaded_version_, record->version);
       if (++page.reload_count <= limits_.max_reload_count || page.content.empty())
         return page.content.empty();
       const bool is_removable =

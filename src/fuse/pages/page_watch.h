@@ -63,6 +63,8 @@ class PageWatch {
   bool empty() const { return index_.empty(); }
   // Increases with each call of AddWrittenPages.
   uint64_t version() const { return version_; }
+  // The latest version whose pages were dropped and loaded again.
+  uint64_t reloaded_version() const { return reloaded_version_; }
 
   // Call the first after the reply to a page read of a writable file, and the second at the arrival
   // of a writeback. `offset` is at a page boundary. Pass the result to AttachReferences.
@@ -158,6 +160,7 @@ class PageWatch {
   Limits limits_;
   CacheProbe is_cached_;
   uint64_t version_ = 0;
+  uint64_t reloaded_version_ = 0;
   uint64_t record_count_ = 0;
   Queue loaded_queue_{.max_size = limits_.max_loaded_size};
   Queue filled_queue_{.max_size = limits_.max_filled_size};

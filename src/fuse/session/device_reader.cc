@@ -10,6 +10,7 @@
 
 #include "fuse/session/kernel_messages.h"
 #include "fuse/session/kernel_session.h"
+#include "fuse/session/start_thread.h"
 #include "runtime/system/busy_waiter.h"
 
 namespace epochfs::fuse {
@@ -41,6 +42,7 @@ constexpr int kCoreCountPerThread = 4;
 constexpr uint32_t kMaxKernelQueueLength = 131072;
 constexpr int kPollTimeoutMs = 5;
 constexpr Duration kProgressCheckInterval = 20ms;
+constexpr Duration kThreadRetryDelay = 1s;
 
 uint32_t GetMaxThreadCount() {
   cpu_set_t cores{};
@@ -127,7 +129,10 @@ DeviceReader::Batch DeviceReader::ReceiveRequests() {
     if (result == ReadResult::kDeferred ||
         (hit_count > 0 && active_thread_count_ == 0 && NeedsThread())) {
       are_threads_stalled_ = false;
-      ActivateThread();
+      if (!ActivateThread() && result == ReadResult::kDeferred) {
+        QueueRequest(TakeDeferredQuery());
+        --held_query_count_;
+      }
     }
   }
   batch.error_number = error_number_;
@@ -257,12 +262,23 @@ void DeviceReader::WakeEventLoop() {
   runtime_.Post([wake_up = wake_up_] { wake_up->NotifyAll(); });
 }
 
-void DeviceReader::ActivateThread() {
-  if (active_thread_count_ >= max_thread_count_) return;
+bool DeviceReader::ActivateThread() {
+  if (active_thread_count_ >= max_thread_count_) return false;
   const std::scoped_lock lock(threads_mutex_);
-  if (is_stopped_ || active_thread_count_ >= max_thread_count_) return;
-  if (++active_thread_count_ > threads_.size()) threads_.emplace_back([this] { RunThread(); });
+  if (is_stopped_ || active_thread_count_ >= max_thread_count_) return false;
+  // Only this function raises the count.
+  if (active_thread_count_ >= threads_.size()) {
+    if (Clock::now() < next_thread_start_time_) return false;
+    Result<std::jthread> thread = StartThread([this] { RunThread(); });
+    if (!thread) {
+      next_thread_start_time_ = Clock::now() + kThreadRetryDelay;
+      return false;
+    }
+    threads_.push_back(*std::move(thread));
+  }
+  ++active_thread_count_;
   activations_.release();
+  return true;
 }
 
 void DeviceReader::RunThread() {
@@ -275,10 +291,13 @@ void DeviceReader::RunThread() {
   }
 }
 
+Bytes DeviceReader::TakeDeferredQuery() {
+  const std::scoped_lock lock(queue_mutex_);
+  return std::exchange(deferred_query_, {});
+}
+
 void DeviceReader::ReadWhileActive(const MutableBytes& buffer) {
-  std::unique_lock lock(queue_mutex_);
-  const Bytes deferred_query = std::exchange(deferred_query_, {});
-  lock.unlock();
+  const Bytes deferred_query = TakeDeferredQuery();
   if (!deferred_query.empty()) AnswerQuery(deferred_query.view(), /*is_event_loop=*/false);
   thread_local BusyWaiter busy_waiter;
   const auto has_request = [this] { return WaitUntilReadable(device_, /*timeout_ms=*/0); };

@@ -69,7 +69,9 @@ class DeviceReader {
   Duration GetSpinTimeout() const;
   bool NeedsThread() const;
   void WakeEventLoop();
-  void ActivateThread();
+  // Returns false if no further thread is available.
+  bool ActivateThread();
+  Bytes TakeDeferredQuery();
   void RunThread();
   void ReadWhileActive(const MutableBytes& buffer);
   void CheckThreadProgress();
@@ -112,6 +114,7 @@ class DeviceReader {
   std::atomic<uint32_t> active_thread_count_ = 0;
   std::counting_semaphore<> activations_{0};
   AdaptiveMutex threads_mutex_;
+  std::chrono::steady_clock::time_point next_thread_start_time_;
   std::vector<std::jthread> threads_;
 };
 

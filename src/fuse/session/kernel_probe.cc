@@ -17,6 +17,7 @@
 
 #include "base/file_descriptor.h"
 #include "fuse/session/kernel_session.h"
+#include "fuse/session/start_thread.h"
 
 namespace epochfs::fuse {
 namespace {
@@ -124,14 +125,15 @@ Result<KernelFeatures> ProbeKernel() {
   state.device = fuse_session_fd(session.get());
 
   Status status;
-  std::thread caller([&] {
+  const auto test_file = [&] {
     // If this thread kept the device open, its request would wait forever after a SIGKILL.
     close_range(state.device, state.device, CLOSE_RANGE_UNSHARE);
     // ThreadSanitizer assumes one descriptor table, so this one must not reuse that number.
     syscall(SYS_dup3, finished.get(), state.device, O_CLOEXEC);
     status = TestFile(path, state.features);
     eventfd_write(finished.get(), 1);
-  });
+  };
+  ASSIGN_OR_RETURN(std::jthread caller, StartThread(test_file));
   ServeUntilEvent(session.get(), state, finished.get());
   caller.join();
   RETURN_IF_ERROR(status);

@@ -10,6 +10,7 @@
 
 #include "base/metrics.h"
 #include "fuse/session/kernel_session.h"
+#include "fuse/session/start_thread.h"
 #include "runtime/system/busy_waiter.h"
 
 namespace epochfs::fuse {
@@ -41,9 +42,14 @@ void WriteReply(int device, const BytesList& message) {
 
 class ReplyWriters::Writer {
  public:
-  explicit Writer(int device) : thread_([this, device] { WriteReplies(device); }) {}
+  Writer() = default;
   Writer(const Writer&) = delete;
   ~Writer() { AddPendingItem(); }  // An item without a reply ends the thread.
+
+  Status Start(int device) {
+    ASSIGN_OR_RETURN(thread_, StartThread([this, device] { WriteReplies(device); }));
+    return {};
+  }
 
   uint32_t pending_count() const { return pending_count_.load(std::memory_order_relaxed); }
   bool is_polling() const { return pending_count() == 0 && !is_blocked_.load(); }
@@ -93,6 +99,7 @@ void ReplyWriters::RecordRequest(pid_t thread_id, TimePoint now) {
   if (has_new_caller_) ++caller_change_count_;
   if (!is_late && caller_change_count_ < kWindowChangeCount) return;
   is_busy_ = !is_late;
+  is_thread_available_ = true;
   window_start_time_ = now;
   caller_change_count_ = 0;
 }
@@ -106,7 +113,7 @@ void ReplyWriters::RecordReadSize(size_t size) {
 }
 
 void ReplyWriters::QueueReply(int device, const BytesList& message) {
-  if (ChooseWriter(device)->TryQueueReply(message)) {
+  if (Writer* writer = ChooseWriter(device); writer != nullptr && writer->TryQueueReply(message)) {
     kReplyCount.Increment();
   } else {
     WriteReply(device, message);
@@ -121,8 +128,12 @@ ReplyWriters::Writer* ReplyWriters::ChooseWriter(int device) {
   for (const auto& writer : writers_) {
     if (writer->pending_count() < kMaxBacklogCount) return writer.get();
   }
-  if (writers_.size() < max_writer_count_)
-    return writers_.emplace_back(std::make_unique<Writer>(device)).get();
+  if (writers_.size() < max_writer_count_ && is_thread_available_) {
+    auto writer = std::make_unique<Writer>();
+    is_thread_available_ = writer->Start(device).has_value();
+    if (is_thread_available_) return writers_.emplace_back(std::move(writer)).get();
+  }
+  if (writers_.empty()) return nullptr;
   return std::ranges::min_element(writers_, {}, &Writer::pending_count)->get();
 }
 

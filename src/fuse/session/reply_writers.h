@@ -33,6 +33,7 @@ class ReplyWriters {
  private:
   class Writer;
 
+  // Returns null if no thread can start.
   Writer* ChooseWriter(int device);
 
   size_t max_writer_count_;
@@ -42,6 +43,7 @@ class ReplyWriters {
   uint32_t caller_change_count_ = 0;  // Since window_start_time_.
   bool has_new_caller_ = false;       // In the last request.
   bool is_busy_ = false;
+  bool is_thread_available_ = true;  // False from a failed start until the next window.
 };
 
 }  // namespace epochfs::fuse

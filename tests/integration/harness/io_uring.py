@@ -8,11 +8,14 @@ from typing import NamedTuple
 
 from harness.system_calls import AT_FDCWD, check_aio_result, get_address, libc
 
-SYS_IO_URING_SETUP, SYS_IO_URING_ENTER = 425, 426
+SYS_IO_URING_SETUP, SYS_IO_URING_ENTER, SYS_IO_URING_REGISTER = 425, 426, 427
+IORING_REGISTER_BUFFERS = 0
+IORING_OP_WRITE_FIXED = 5
 IORING_OFF_SQES = 0x10000000
-IORING_OP_READ, IORING_OP_WRITE, IORING_OP_RENAMEAT = 22, 23, 35
+IORING_OP_NOP, IORING_OP_READ, IORING_OP_WRITE, IORING_OP_RENAMEAT = 0, 22, 23, 35
 IORING_ENTER_GETEVENTS = 1
-IOSQE_ASYNC = 0x10
+IORING_SETUP_SQE128 = 1 << 10
+IOSQE_IO_LINK, IOSQE_ASYNC = 0x4, 0x10
 PARAMETERS_SIZE = 120
 # Of io_uring_params: sq_entries, sq_off.tail, sq_off.array, cq_off.head and cq_off.cqes.
 PARAMETERS_STRUCT = struct.Struct("<I40xI16xI12xI16xI")
@@ -38,8 +41,9 @@ class Submission(NamedTuple):
 class Ring:
     """Queues for at most 64 calls at once, which use the entries in turn, as liburing does."""
 
-    def __init__(self, entry_count: int) -> None:
-        parameters = ctypes.create_string_buffer(PARAMETERS_SIZE)
+    def __init__(self, entry_count: int, setup_flags: int = 0) -> None:
+        parameters = ctypes.create_string_buffer(struct.pack("<8xI", setup_flags), PARAMETERS_SIZE)
+        self._entry_size = SUBMISSION_STRUCT.size * (2 if setup_flags & IORING_SETUP_SQE128 else 1)
         self._file = open(call_kernel(SYS_IO_URING_SETUP, entry_count, parameters), "rb", 0)
         self._queues = mmap.mmap(self._file.fileno(), mmap.PAGESIZE)
         self._entries = mmap.mmap(self._file.fileno(), mmap.PAGESIZE, offset=IORING_OFF_SQES)
@@ -56,20 +60,29 @@ class Ring:
         self._queues.close()
         self._file.close()
 
+    def register_buffer(self, data: memoryview) -> None:
+        vector = struct.pack("PN", get_address(data), len(data))
+        call_kernel(SYS_IO_URING_REGISTER, self._file.fileno(), IORING_REGISTER_BUFFERS, vector, 1)
+
     def prepare(self, submission: Submission, index: int = 0) -> None:
         """Fill the entry that is `index` after the next one, without submitting it."""
         opcode, flags, descriptor, data, offset, write_flags = submission
         fields = opcode, flags, descriptor, offset, get_address(data), len(data), write_flags
         number = self._submitted_count + index
-        entry_offset = number % self._size * SUBMISSION_STRUCT.size
+        entry_offset = number % self._size * self._entry_size
         SUBMISSION_STRUCT.pack_into(self._entries, entry_offset, *fields, number)
 
-    def submit(self, submissions: list[Submission], should_wait: bool = False) -> None:
+    def submit(
+        self, submissions: list[Submission], should_wait: bool = False, unconsumed_count: int = 0
+    ) -> None:
+        """The last `unconsumed_count` entries stay in the queue, and have no result."""
         for index, submission in enumerate(submissions):
             self.prepare(submission, index)
         count = len(submissions)
         self._submitted_count += count
         struct.pack_into("<I", self._queues, self._tail_offset, self._submitted_count)
+        self._submitted_count -= unconsumed_count
+        count -= unconsumed_count
         self._enter(count, count if should_wait else 0)
 
     def _enter(self, submission_count: int, completion_count: int) -> None:

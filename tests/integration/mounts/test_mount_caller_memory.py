@@ -1,10 +1,16 @@
 """A mount accesses a caller's memory only during its call, and only that caller waits for it."""
 
+import ctypes
 import mmap
+import multiprocessing
+import os
+import signal
+import struct
 import subprocess
 import sys
+import threading
 from collections.abc import Iterator
-from contextlib import contextmanager, suppress
+from contextlib import suppress
 from pathlib import Path
 from subprocess import PIPE
 
@@ -12,7 +18,11 @@ import pytest
 
 from harness import Cluster, Mount, wait_until
 from harness.kernel import is_in_request, requires_kernel_stacks, requires_shared_mappings
+from harness.sanitizers import read_sanitizers
 from harness.static_file_system import mount_static_file_system
+from harness.system_calls import IOCB_CMD_PWRITEV, IOCB_STRUCT, get_address, get_aio_context
+from metadata.test_bounded_memory import get_peak_resident_mib
+from mounts.test_mount_delayed_threads import pause_mount
 
 pytestmark = [requires_kernel_stacks, requires_shared_mappings]
 
@@ -58,15 +68,6 @@ def slow_mount() -> Iterator[Mount]:
         yield mount
 
 
-@contextmanager
-def pause_mount(mount: Mount) -> Iterator[None]:
-    mount.pause()
-    try:
-        yield
-    finally:
-        mount.resume()
-
-
 def count_memory_accesses(mount: Mount) -> int:
     """Return the number of threads that are blocked in process_vm_readv or process_vm_writev."""
     thread_count = 0
@@ -99,3 +100,62 @@ def test_killed_read_stores_nothing_in_the_next_program(
         mount.process.wait()
         changed_count, _ = reader.communicate(b"\n")
     assert int(changed_count) == 0
+
+
+def test_plain_read_fills_an_inherited_page_that_is_loaded_again(
+    shared_cluster: Cluster, mounted_directories: tuple[Path, Path], request: pytest.FixtureRequest
+) -> None:
+    first, second = mounted_directories
+    holder = shared_cluster.mount()
+    for name in ("source", "target"):
+        (first / name).write_bytes(bytes(4))
+    signals = []
+    old_handler = signal.signal(signal.SIGBUS, lambda number, frame: signals.append(number))
+    request.addfinalizer(lambda: signal.signal(signal.SIGBUS, old_handler or signal.SIG_DFL))
+    with (
+        open(first / "target", "r+b") as target,
+        mmap.mmap(target.fileno(), 0) as mapping,
+        open(first / "source", "rb", 0) as source,
+        open(holder / first.name / "source", "r+b") as held_source,
+        mmap.mmap(held_source.fileno(), 0) as held_mapping,
+    ):
+        mapping[:1] = b"s"
+        held_mapping[:] = b"data"
+        worker = multiprocessing.get_context("fork").Process(
+            target=lambda: os.preadv(source.fileno(), [memoryview(mapping)[1:]], 0)
+        )
+        with pause_mount(holder):  # The read waits for its stores.
+            worker.start()
+            wait_until(lambda: is_in_request(worker.pid or 0, "fuse_direct_io"), "the read is sent")
+            (second / "target").read_bytes()
+            assert mapping[:1] == b"s"
+        worker.join()
+        expected = b"s" + source.read(3)
+        assert mapping[:] == expected
+        mapping.flush()
+    assert ((second / "target").read_bytes(), signals) == (expected, [])
+
+
+@pytest.mark.skipif(bool(read_sanitizers()), reason="a sanitizer keeps freed memory")
+def test_buffer_lists_of_an_aio_batch_are_not_in_memory_at_once(shared_cluster: Cluster) -> None:
+    entry_count, buffer_count = 16_384, 1024  # The lists have 256 MiB.
+    mount = shared_cluster.mount()
+    data = bytearray(b"ab")
+    lists = [bytearray(struct.pack("PN", get_address(data) + index, 1)) * buffer_count
+             for index in range(2)]
+    with open(mount / "batch", "wb", 0) as file:
+        first_write, other_write = (
+            IOCB_STRUCT.pack(0, IOCB_CMD_PWRITEV, file.fileno(), get_address(each), buffer_count, 0)
+            for each in lists
+        )
+        writes = bytearray(first_write + other_write * entry_count)
+        addresses = [
+            get_address(writes) + offset for offset in range(0, len(writes), len(first_write))
+        ]
+        addresses.insert(1, 0)  # The kernel stops here.
+        batch = (ctypes.c_void_p * len(addresses))(*addresses)
+        libaio, context = get_aio_context(threading.get_native_id(), 1)
+        initial_mib = get_peak_resident_mib(mount.process.pid)
+        assert libaio.io_submit(context, ctypes.c_long(len(batch)), batch) == 1
+    assert get_peak_resident_mib(mount.process.pid) - initial_mib < 128
+    assert (mount / "batch").read_bytes() == b"a" * buffer_count

@@ -10,7 +10,17 @@ from pathlib import Path
 import pytest
 
 from harness import Cluster, Mount
-from harness.io_uring import IORING_OP_WRITE, IOSQE_ASYNC, Ring, Submission, run_io_uring_batch
+from harness.io_uring import (
+    IORING_OP_NOP,
+    IORING_OP_WRITE,
+    IORING_OP_WRITE_FIXED,
+    IORING_SETUP_SQE128,
+    IOSQE_ASYNC,
+    IOSQE_IO_LINK,
+    Ring,
+    Submission,
+    run_io_uring_batch,
+)
 from harness.kernel import KERNEL_VERSION
 from mounts.test_mount_delayed_threads import pause_mount
 from mounts.test_mount_io_uring import MIB, Paths, open_file
@@ -43,14 +53,15 @@ def test_direct_write_beyond_a_quota_has_no_effect(
 
 @requires_inline_writes
 @pytest.mark.parametrize("open_flags", [0, os.O_APPEND], ids=["overwrite", "append"])
+@pytest.mark.parametrize("setup_flags", [0, IORING_SETUP_SQE128])
 def test_finished_entries_with_the_same_buffer_change_no_later_write(
-    mounted_directories: Paths, open_flags: int
+    mounted_directories: Paths, open_flags: int, setup_flags: int
 ) -> None:
     first, second = mounted_directories
     expected = bytearray()
     with (
         open_file(first / "file", os.O_DIRECT | open_flags) as file,
-        Ring(entry_count=4) as ring,
+        Ring(entry_count=4, setup_flags=setup_flags) as ring,
         mmap.mmap(-1, 4 * MIB) as buffer,
     ):
         for index, size in enumerate([4 * MIB, 2 * MIB + 1, MIB, 4096, 3 * MIB, MIB + 1]):
@@ -60,6 +71,42 @@ def test_finished_entries_with_the_same_buffer_change_no_later_write(
                 start = len(expected) if open_flags else 0
                 expected[start:start + size] = data
             assert hash((second / "file").read_bytes()) == hash(bytes(expected))
+
+
+def test_linked_write_does_not_take_the_buffer_of_an_unconsumed_entry(
+    mounted_directories: Paths,
+) -> None:
+    first, second = mounted_directories
+    with open_file(first / "file", os.O_DIRECT) as file, Ring(entry_count=4) as ring:
+        writes = [
+            Submission(IORING_OP_WRITE, 0, file.fileno(), bytearray(2 * MIB) + last_byte, 0)
+            for last_byte in (b"a", b"b")
+        ]
+        link = Submission(IORING_OP_NOP, IOSQE_IO_LINK, -1, bytearray(1), 0)
+        ring.submit([link, *writes], should_wait=True, unconsumed_count=1)
+        assert ring.wait_for_results() == [0, -errno.EOPNOTSUPP]
+    assert (second / "file").stat().st_size == 0
+
+
+@requires_inline_writes
+@pytest.mark.parametrize("open_flags", [0, os.O_APPEND], ids=["overwrite", "append"])
+def test_write_of_a_registered_buffer_stores_the_registered_pages(
+    mounted_directories: Paths, open_flags: int
+) -> None:
+    first, second = mounted_directories
+    content = random.Random(1).randbytes(4 * MIB)
+    with (
+        open_file(first / "file", os.O_DIRECT | open_flags) as file,
+        mmap.mmap(-1, len(content), mmap.MAP_PRIVATE) as buffer,
+        memoryview(buffer) as data,
+        Ring(entry_count=1) as ring,
+    ):
+        data[:] = content
+        ring.register_buffer(data)
+        buffer.madvise(mmap.MADV_DONTNEED, 2 * MIB, MIB)
+        write = Submission(IORING_OP_WRITE_FIXED, 0, file.fileno(), data, 0)
+        assert ring.run([write]) == [len(content)]
+    assert hash((second / "file").read_bytes()) == hash(content)
 
 
 @requires_inline_writes

@@ -44,6 +44,7 @@ class FakeCallerInspector final : public CallerInspector {
     std::optional<IoUringQueues> queues = IoUringQueues();
     const void* unreadable_address = nullptr;
     const void* stalled_address = nullptr;  // Reading it would block the reader.
+    std::string_view kernel_function = "io_submit_sqes";
     bool is_in_exec = false;  // Reading its call or wait channel would block the reader.
   };
 
@@ -67,6 +68,9 @@ class FakeCallerInspector final : public CallerInspector {
     const Thread& thread = LockThread(thread_id);
     return thread.state == ThreadState::kRunning ? std::nullopt : std::optional(thread.call);
   }
+  bool IsInKernelFunction(pid_t thread_id, std::span<const std::string_view> prefixes) override {
+    return std::ranges::count(prefixes, LockThread(thread_id).kernel_function) > 0;
+  }
   std::vector<int> ListDescriptors(pid_t thread_id) override {
     std::vector<int> descriptors;
     for (const auto& [descriptor, position] : threads_[thread_id].file_positions)
@@ -75,6 +79,7 @@ class FakeCallerInspector final : public CallerInspector {
   }
   std::optional<uint64_t> ReadFilePosition(pid_t thread_id, int descriptor,
                                            InodeId /*inode*/) override {
+    EXPECT_TRUE(FakeWorkers::is_running) << "the event loop reads the fdinfo of a descriptor";
     const auto& positions = threads_[thread_id].file_positions;
     return positions.contains(descriptor) ? std::optional(positions.at(descriptor)) : std::nullopt;
   }

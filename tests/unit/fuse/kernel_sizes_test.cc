@@ -206,6 +206,22 @@ TEST_F(EndOfFileCallTest, UnreadableWriteFailsOnceWithoutAnEffect) {
   EXPECT_EQ(ReadContent(), "abcdefXh");
 }
 
+TEST_F(EndOfFileCallTest, IoUringWriteAtTheEndOfAnotherCallKeepsTheRemoteAppend) {
+  GetThread(kThread).kernel_function = "tctx_task_work";
+  EXPECT_ERROR(WriteAtFormerEnd({.type = SystemCall::Type::kSynchronous, .number = SYS_pwrite64}),
+               ErrorCode::kInterrupted);
+  EXPECT_EQ(ReadContent(), "abcdefgh");
+}
+
+TEST_F(EndOfFileCallTest, IoUringRollbackAtTheEndOfAnotherCallKeepsTheRemoteAppend) {
+  GetThread(kThread).kernel_function = "tctx_task_work";
+  pb::AttributeChanges changes;
+  changes.set_size(6);
+  const SystemCall call{.type = SystemCall::Type::kSynchronous, .number = SYS_pread64};
+  EXPECT_ERROR(simulator_.Run(TruncateOpenFile(BeginCall(call), changes)), ErrorCode::kInterrupted);
+  EXPECT_EQ(ReadContent(), "abcdefgh");
+}
+
 TEST_F(EndOfFileCallTest, RollbackOfAFailedAioWriteKeepsTheRemoteAppend) {
   pb::AttributeChanges changes;
   changes.set_size(6);

@@ -3,6 +3,7 @@
 #include <absl/strings/str_split.h>
 #include <fcntl.h>
 #include <gtest/gtest.h>
+#include <pthread.h>
 #include <sys/mman.h>
 
 #include <set>
@@ -34,6 +35,19 @@ TEST(ReplyWritersTest, FrequentDirectoryChangesKeepAMountFromBeingBusy) {
     if (index % 10 == 0) writers.RecordDirectoryChange();
     ASSERT_FALSE(writers.is_busy());
   }
+}
+
+TEST(ReplyWritersTest, WritesTheReplyItselfIfNoThreadCanStart) {
+  pthread_attr_t old_attributes;
+  pthread_attr_t attributes;
+  pthread_getattr_default_np(&old_attributes);
+  pthread_attr_init(&attributes);
+  pthread_attr_setstacksize(&attributes, size_t{1} << 60);
+  ASSERT_EQ(pthread_setattr_default_np(&attributes), 0);
+  const FileDescriptor file(memfd_create("replies", 0));
+  EXPECT_NO_THROW(ReplyWriters().QueueReply(file.get(), {Bytes::Copy("reply")}));
+  pthread_setattr_default_np(&old_attributes);
+  EXPECT_EQ(ReadTextFile(fmt::format("/proc/self/fd/{}", file.get())), "reply");
 }
 
 TEST(ReplyWritersTest, WritesEachReplyOnceAndWhole) {

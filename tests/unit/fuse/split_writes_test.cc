@@ -150,6 +150,32 @@ TEST_F(SplitWritesTest, StalledBuffersDoNotKeepTheCopyMemoryFromAnotherCall) {
   EXPECT_LT(simulator_.driver().GetTime(), deadline);
 }
 
+TEST_F(SplitWritesTest, StalledLazyWritesDoNotKeepTheChunkMemoryFromAnotherCall) {
+  BeginCall(300 * kMiB);
+  const auto load_first_chunk = [this](pid_t thread_id) -> Task<Status> {
+    GetThread(thread_id).call = writer_.call;
+    FakeRequest request(callers_, thread_id);
+    const Transfer transfer{kFile, kLargeFileFlag, /*is_write=*/true, /*offset=*/0};
+    CO_ASSIGN_OR_RETURN(
+        const SplitWrites::PreparedWrite write,
+        co_await writes_.PrepareWrite(request, kInode, transfer, Bytes::Copy({buffer_, part_size_}),
+                                      /*may_be_lazy=*/true));
+    CO_RETURN_IF_ERROR(co_await write.data.LoadChunk(0));
+    co_return {};
+  };
+  workers_.delay = 24h;
+  TaskScope stalled_writes;
+  for (pid_t thread_id = kWriter + 1; thread_id <= kWriter + 48; ++thread_id) {
+    stalled_writes.Spawn(
+        [&, thread_id]() -> Task<> { std::ignore = co_await load_first_chunk(thread_id); });
+  }
+  simulator_.RunFor(1s);
+  workers_.delay = 0s;
+  const TimePoint deadline = simulator_.driver().GetDeadline(100ms);
+  EXPECT_OK(simulator_.Run(load_first_chunk(kWriter)));
+  EXPECT_LT(simulator_.driver().GetTime(), deadline);
+}
+
 TEST_F(SplitWritesTest, CallerThatIsKilledDuringTheCopyWritesNothing) {
   BeginCall(2 * part_size_);
   workers_.delay = 1s;
@@ -201,6 +227,13 @@ TEST_F(SplitWritesTest, IoUringWriteOfManySmallBuffersIsWholeOrRefused) {
 TEST_F(SplitWritesTest, IoUringWriteThatInterruptsAnotherCallIsRefused) {
   AddSubmission(2 * part_size_, /*may_be_unconsumed=*/true);
   writer_.call = {.type = kUnknown, .number = SYS_getpid};
+  EXPECT_ERROR(PrepareWrite(0), ErrorCode::kUnsupported);
+}
+
+TEST_F(SplitWritesTest, IoUringWriteAtTheEndOfAnotherWriteDoesNotTakeItsBuffer) {
+  AddSubmission(2 * part_size_, /*may_be_unconsumed=*/false);
+  BeginCall(4 * part_size_);
+  writer_.kernel_function = "tctx_task_work";
   EXPECT_ERROR(PrepareWrite(0), ErrorCode::kUnsupported);
 }
 
