@@ -20,6 +20,7 @@ constexpr Duration kPollInterval = 1s;
 constexpr Duration kBudgetPollInterval = 100ms;
 constexpr Duration kUrgentDelay = 10min;
 constexpr Duration kEncodeTimeout = 60s;
+constexpr size_t kDroppedTasksPerTransaction = 1024;
 constexpr size_t kMinAttemptConcurrency = 8;
 constexpr size_t kBatchSizePerAttempt = 32;  // A batch ends with its slowest attempt.
 // A segment counts twice against the pool until its replicas are released. These bound that excess,
@@ -41,8 +42,13 @@ size_t GetAttemptConcurrency(const ClusterMap& map) {
 }  // namespace
 
 Task<> SegmentCoder::Run() {
-  while (shard_.map().coded_groups().empty())
+  while (!shard_.map().pool(PoolId::kData).has_coding())
     co_await shard_.map_follower.history().epoch_advanced().Wait();
+  while (shard_.map().coded_groups().empty()) {
+    co_await DropWaitingTasks();
+    co_await shard_.runtime.WaitUntil(shard_.map_follower.history().epoch_advanced(),
+                                      shard_.runtime.GetDeadline(kPollInterval));
+  }
   TaskScope tasks;
   for (bool needs_recovery = true;;) {
     Status status;
@@ -58,6 +64,8 @@ Task<> SegmentCoder::Run() {
       has_progress |= result.value_or(false);
       if (!result) status = std::unexpected(result.error());
     }
+    may_have_waiting_tasks_ |= needs_recovery || FindActiveCodingPolicy(shard_) != nullptr;
+    co_await DropWaitingTasks();
     needs_recovery = !status;
     if (!status) LOG(kDebug, "shard={} cannot code: {}", shard_.shard_id, status.error().message);
     if (!has_progress || !status) co_await shard_.runtime.Sleep(kPollInterval);
@@ -80,6 +88,34 @@ Task<Status> SegmentCoder::RecoverAttempts() {
   CO_RETURN_IF_ERROR(committed);
   for (const auto& [key, task] : *committed) releaser_.AddAttempt(task);
   co_return {};
+}
+
+Task<> SegmentCoder::DropWaitingTasks() {
+  if (!may_have_waiting_tasks_ || FindActiveCodingPolicy(shard_) != nullptr) co_return;
+  for (size_t failure_count = 0; failure_count < next_row_ids_.size();) {
+    const Partition partition = GetWaitingPartition(failure_count);
+    std::vector<uint64_t> row_ids;
+    const Status status = co_await shard_.store.Execute([&](Transaction& transaction) -> Status {
+      if (FindActiveCodingPolicy(shard_) != nullptr)
+        return MakeError(ErrorCode::kBusy, "the coding policy is active");
+      row_ids.clear();
+      RETURN_IF_ERROR(transaction.Scan(partition, EncodeKey(next_row_ids_[failure_count]),
+                                       [&](std::string_view key, std::string_view) {
+                                         row_ids.push_back(DecodeKey(key));
+                                         return row_ids.size() < kDroppedTasksPerTransaction;
+                                       }));
+      for (const uint64_t row_id : row_ids) transaction.Delete(partition, EncodeKey(row_id));
+      return row_ids.empty() ? Status() : transaction.ReserveNameRemovalSpace();
+    });
+    if (!status) co_return;
+    if (row_ids.empty()) {
+      ++failure_count;
+    } else {
+      next_row_ids_[failure_count] = row_ids.back() + 1;
+      shard_.runtime.ReachTracePoint("coding.tasks_dropped");
+    }
+  }
+  may_have_waiting_tasks_ = false;
 }
 
 Task<Result<bool>> SegmentCoder::ProcessDueTasks(size_t failure_count) {

@@ -12,7 +12,7 @@ class SegmentCoder {
   SegmentCoder(const ShardContext& shard, InodeTable& inodes, DeletionQueue& deletions)
       : shard_(shard), inodes_(inodes), attempts_(shard, inodes, deletions) {}
 
-  // Runs until it is cancelled. It reads and writes nothing until the map has a coded group.
+  // Runs until it is cancelled. It reads and writes nothing until the map has a coding policy.
   Task<> Run();
 
  private:
@@ -23,6 +23,8 @@ class SegmentCoder {
 
   // Aborts the pending attempts of earlier activations, and hands their committed ones on.
   Task<Status> RecoverAttempts();
+  // Call it while the policy is inactive. Its next activation scans all segments again.
+  Task<> DropWaitingTasks();
   // Returns whether it has processed a task.
   Task<Result<bool>> ProcessDueTasks(size_t failure_count);
   Result<std::vector<WaitingTask>> ListDueTasks(Transaction& transaction,
@@ -49,6 +51,7 @@ class SegmentCoder {
   Epoch writable_group_epoch_{};
   std::vector<GroupId> writable_group_ids_;  // Coded groups, at that epoch.
   uint64_t pending_bytes_ = 0;
+  bool may_have_waiting_tasks_ = true;
   bool are_committed_attempts_loaded_ = false;
 };
 

@@ -139,6 +139,19 @@ TEST(SegmentCoderTest, PolicySelectsSegmentsByAgeAndSize) {
   fixture.CodeAllFiles();  // A lower minimum starts another scan.
 }
 
+TEST(SegmentCoderTest, DisabledPolicyDropsTheQueueAndTheNextOneScansAgain) {
+  CodingFixture fixture;
+  ASSERT_OK(fixture.SetCoding(true, /*delay_seconds=*/86400));
+  fixture.simulator().RunFor(10s);
+  fixture.AddFile();
+  fixture.RemoveFile(fixture.AddFile());
+  ASSERT_OK(fixture.SetCoding(false));
+  EXPECT_TRUE(fixture.RunUntil(
+      [&] { return fixture.simulator().GetTracePointCount("coding.tasks_dropped") == 1; }));
+  fixture.CodeAllFiles();
+  fixture.ExpectFilesIntact();
+}
+
 TEST(SegmentCoderTest, CompactionReadsAndDeletesStripes) {
   CodingFixture fixture;
   const std::string path = fixture.AddFile(8 * kMiB);
