@@ -13,6 +13,7 @@ namespace {
 // The keys are inode ids, and the values are empty.
 constexpr Partition kOrphanPartition{Table::kOrphan};
 constexpr size_t kDeletionConcurrency = 256;
+constexpr Duration kRefusalRetryDelay = 5s;
 
 const Counter kOrphanCount("epochfs_metadata_orphaned_files_total",
                            "Files that were in use when their last link was removed.");
@@ -94,14 +95,21 @@ Task<> OrphanTable::ScheduleDeferredChecks() {
 }
 
 Task<> OrphanTable::Run() {
+  const auto check_later = [this](InodeId inode_id) -> Task<> {
+    co_await shard_.runtime.Sleep(kRefusalRetryDelay);
+    ScheduleCheck(inode_id);
+  };
   TaskScope deferred_checks;
   deferred_checks.Spawn(ScheduleDeferredChecks());
   while (true) {
     while (unchecked_ids_.empty()) co_await check_scheduled_.Wait();
     const absl::btree_set<InodeId> inode_ids = std::exchange(unchecked_ids_, {});
     std::ignore = co_await ForEachConcurrently(
-        inode_ids, kDeletionConcurrency, [this](InodeId inode_id) -> Task<Status> {
-          if (const Status status = co_await DeleteIfUnused(inode_id); !status) {
+        inode_ids, kDeletionConcurrency, [&](InodeId inode_id) -> Task<Status> {
+          const Status status = co_await DeleteIfUnused(inode_id);
+          if (HasErrorCode(status, ErrorCode::kNoSpace)) {
+            deferred_checks.Spawn(check_later(inode_id));
+          } else if (!status) {
             LOG(kError, "cannot delete inode={}: {}", inode_id, status.error().message);
           }
           co_return Status{};
@@ -125,6 +133,7 @@ Task<Status> OrphanTable::DeleteIfUnused(InodeId inode_id) {
     if (capabilities_.IsInUse(inode_id)) return {};
     ASSIGN_OR_RETURN(pb::StoredInode inode, inodes_.Load(transaction, inode_id));
     EraseOrphan(transaction, inode_id);
+    transaction.DeclareDataRemoval();  // Its undo rows need admission.
     return DeleteInode(transaction, inode);
   });
 }

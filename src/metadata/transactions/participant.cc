@@ -115,6 +115,10 @@ Result<pb::PreparedTransaction> Participant::PrepareSteps(Transaction& transacti
   RETURN_IF_ERROR(CheckNotFrozen(transaction));
   pb::ShardSteps& steps = *prepared.mutable_steps();
   RETURN_IF_ERROR(steps_.CheckRequirements(transaction, steps));
+  for (const pb::InodeStep& step : steps.inodes()) {
+    if (step.link_delta() < 0)
+      RETURN_IF_ERROR(ReserveUndoSpace(transaction, InodeId{step.inode()}));
+  }
   RETURN_IF_ERROR(steps_.ResolveConflicts(transaction, steps, revocations));
   if (steps.has_new_inode()) {
     pb::Attributes& attributes = *steps.mutable_new_inode()->mutable_attributes();

@@ -24,6 +24,7 @@ Status PreservingTransaction::Finish() {
   if (has_undo_row_) {
     // The reserve for data removals is for those that shrink the checkpoint.
     if (is_data_removal_) RETURN_IF_ERROR(ReserveNameRemovalSpace());
+    RETURN_IF_ERROR(ReserveOverwriteSpace());  // Paces a body that has asked for no admission.
     OnCommit([] { kPreservingCount.Increment(); });
   }
   for (const auto& [snapshot_id, change] : retention_changes_)
@@ -118,6 +119,13 @@ uint64_t GetPendingSnapshotId(Transaction& transaction) {
 Status CheckNotFrozen(Transaction& transaction) {
   PreservingTransaction* preserving = PreservingTransaction::Find(transaction);
   return preserving == nullptr ? Status{} : preserving->CheckNotFrozen();
+}
+
+Status ReserveUndoSpace(Transaction& transaction, InodeId inode_id) {
+  const PreservingTransaction* preserving = PreservingTransaction::Find(transaction);
+  const pb::SnapshotCut* cut = preserving ? preserving->cuts().FindLiveCutBefore() : nullptr;
+  if (cut == nullptr || GetCounter(inode_id) >= cut->first_unissued_id()) return {};
+  return transaction.ReserveNameRemovalSpace();
 }
 
 void IgnoreFreeze(Transaction& transaction) {

@@ -62,7 +62,9 @@ class PreservingTransaction final : public ForwardingTransaction {
 uint64_t GetPendingSnapshotId(Transaction& transaction);
 // Fails with kRetry during a freeze. For a body that starts a change on several shards.
 Status CheckNotFrozen(Transaction& transaction);
-// For a body that completes such a change, which the freeze waits for.
+// Admits, in advance, the undo rows of a removal of the inode that cannot be refused later.
+Status ReserveUndoSpace(Transaction& transaction, InodeId inode_id);
+// For a body that completes a change on several shards, which the freeze waits for.
 void IgnoreFreeze(Transaction& transaction);
 // See CutTable::last_cut_id. Returns 0 if the shard no longer has any cut.
 uint64_t GetLastCutId(Transaction& transaction);

@@ -23,9 +23,9 @@ ChangeKind ClassifyChange(const pb::FeedRecord& record) {
 }
 
 Result<Admission> DecideAdmission(ChangeKind kind, const SpaceState& state) {
-  if (kind == ChangeKind::kCompletion) return Admission::kAdmit;
-  if (kind == ChangeKind::kOverwrite) {
-    // A compaction needs the map service, and some of the journal's reserve.
+  if (kind == ChangeKind::kCompletion || kind == ChangeKind::kOverwrite) {
+    // These are never refused, but must not outrun the checkpoints or compactions of a full node's
+    // journal. Both need the map service, and some of the reserve.
     return state.is_journal_at_limit && state.is_compaction_overdue ? Admission::kWaitForCheckpoint
                                                                     : Admission::kAdmit;
   }
