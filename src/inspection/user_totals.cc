@@ -13,6 +13,7 @@ void AddUsage(const pb::UserUsage& usage, UserTotals& totals) {
   pb::UserUsage& total = totals[usage.uid()];
   total.set_uid(usage.uid());
   total.set_bytes(total.bytes() + usage.bytes());
+  total.set_xattr_bytes(total.xattr_bytes() + usage.xattr_bytes());
   total.set_file_count(total.file_count() + usage.file_count());
   total.set_reserved_bytes(total.reserved_bytes() + usage.reserved_bytes());
 }
@@ -67,6 +68,7 @@ Task<Result<UserTotals>> FetchUserTotals(const RpcClient& rpc, MapFollower& map_
   CO_RETURN_IF_ERROR(co_await ForEachShard(map_follower, [&](ShardId shard_id) {
     return AddShardUsage(rpc, map_follower, shard_id, totals);
   }));
+  for (auto& [uid, usage] : totals) usage.set_bytes(usage.bytes() + usage.xattr_bytes());
   co_return totals;
 }
 

@@ -8,6 +8,7 @@
 #include "metadata/files/unclosed_files.h"
 #include "metadata/tables/attribute_rules.h"
 #include "metadata/tables/link_table.h"
+#include "metadata/tables/xattr_charges.h"
 #include "metadata/tables/xattr_table.h"
 #include "metadata/versions/retained_segments.h"
 #include "protocol/acl.h"
@@ -161,11 +162,12 @@ Task<Result<pb::GetXattrResponse>> AttributeService::GetXattr(CallContext& call,
 }
 
 Task<Result<pb::EmptyResponse>> AttributeService::SetXattr(Coordinator& coordinator,
+                                                           QuotaAdmission& admission,
                                                            CallContext& call,
                                                            pb::SetXattrRequest& request) {
-  const auto body = [this, &coordinator, &request](Transaction& transaction,
-                                                   RequestContext& context,
-                                                   pb::EmptyResponse& response) -> Status {
+  const auto body = [this, &coordinator, &admission, &request](
+                        Transaction& transaction, RequestContext& context,
+                        pb::EmptyResponse& response) -> Status {
     pb::StoredInode inode;
     const auto planner = [&](OperationPlan& plan) -> Status {
       ASSIGN_OR_RETURN(inode, inodes_.Load(transaction, InodeId{request.inode()}));
@@ -178,8 +180,12 @@ Task<Result<pb::EmptyResponse>> AttributeService::SetXattr(Coordinator& coordina
       RETURN_IF_ERROR(context.revocations.CheckReleased(transaction));
       plan.record().set_type(pb::FeedRecord::XATTR);
       plan.record().set_inode(request.inode());
-      if (!IsAclName(request.name())) return {};
-      return PlanPartitionChanges(plan, inode, inode.attributes());
+      if (IsAclName(request.name())) return PlanPartitionChanges(plan, inode, inode.attributes());
+      // A removal adds a charge if an earlier release has set the other attributes.
+      return ChargeXattrs(transaction, inode, [&](int64_t added_bytes) {
+        return request.has_value() ? admission.CheckAddedBytes(transaction, inode, added_bytes)
+                                   : Status();
+      });
     };
     ASSIGN_OR_RETURN(auto record, coordinator.ApplyPlan(transaction, context.revocations, planner));
 

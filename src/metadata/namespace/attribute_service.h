@@ -20,8 +20,8 @@ class AttributeService {
                                                 CallContext& call,
                                                 pb::SetAttributesRequest& request);
   Task<Result<pb::GetXattrResponse>> GetXattr(CallContext& call, pb::GetXattrRequest& request);
-  Task<Result<pb::EmptyResponse>> SetXattr(Coordinator& coordinator, CallContext& call,
-                                           pb::SetXattrRequest& request);
+  Task<Result<pb::EmptyResponse>> SetXattr(Coordinator& coordinator, QuotaAdmission& admission,
+                                           CallContext& call, pb::SetXattrRequest& request);
 
  private:
   InodeTable& inodes_;

@@ -347,7 +347,8 @@ Task<Result<pb::InodeResponse>> NamespaceService::SetAttributes(CallContext& cal
 Task<Result<pb::EmptyResponse>> NamespaceService::SetXattr(CallContext& call,
                                                            pb::SetXattrRequest& request) {
   Coordinator coordinator(context_, inodes_, steps_, decisions_);
-  co_return co_await attributes_.SetXattr(coordinator, call, request);
+  QuotaAdmission admission(allowances_);
+  co_return co_await attributes_.SetXattr(coordinator, admission, call, request);
 }
 
 Status NamespaceService::CreateRootIfAbsent(Transaction& transaction) {

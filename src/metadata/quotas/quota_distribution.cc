@@ -1,5 +1,7 @@
 #include "metadata/quotas/quota_distribution.h"
 
+#include <absl/container/flat_hash_set.h>
+
 #include <algorithm>
 
 #include "metadata/tables/usage_table.h"
@@ -45,12 +47,16 @@ QuotaMap SelectQuotaFamily(const QuotaMap& quotas, uint64_t quota_id) {
 QuotaDistribution::QuotaDistribution(QuotaMap quotas,
                                      std::vector<pb::CollectUsageResponse> shard_usages)
     : quotas_(std::move(quotas)), shard_usages_(std::move(shard_usages)) {
+  absl::flat_hash_set<uint64_t> removed_ids;
+  for (const auto& usage : shard_usages_)
+    removed_ids.insert(usage.removed_quota_ids().begin(), usage.removed_quota_ids().end());
   for (int index = 0; const auto& [quota_id, quota] : quotas_) {
     for (const uint64_t enclosing_id : ListEnclosingQuotas(quotas_, quota_id)) {
       Total& total = totals_[enclosing_id];
       for (const auto& shard_usage : shard_usages_)
         AddQuotaUsage(shard_usage.usages(index), total.usage);
-      if (enclosing_id != quota_id) total.usage.set_file_count(total.usage.file_count() + 1);
+      if (enclosing_id != quota_id && !removed_ids.contains(quota_id))
+        total.usage.set_file_count(total.usage.file_count() + 1);
       total.allowance_count += std::ssize(shard_usages_);
     }
     ++index;

@@ -60,6 +60,20 @@ void MoveCharges(Transaction& transaction, AllowanceTable& allowances, pb::Store
   InodeTable::StoreSameVersion(transaction, inode);
 }
 
+Status ListRemovedQuotas(Transaction& transaction, InodeTable& inodes, ShardId shard_id,
+                         const pb::CollectUsageRequest& request,
+                         pb::CollectUsageResponse& response) {
+  Status status;
+  for (const uint64_t quota_id : request.quota_ids()) {
+    if (IsUserQuota(quota_id) || GetShard(InodeId{quota_id}) != shard_id) continue;
+    const auto directory = inodes.Find(transaction, InodeId{quota_id}, LockMode::kNone);
+    if (!directory)
+      status = std::unexpected(directory.error());  // The other reads start meanwhile.
+    if (directory && !*directory) response.add_removed_quota_ids(quota_id);
+  }
+  return status;
+}
+
 }  // namespace
 
 void QuotaService::RegisterMethods(const ShardRoutes<QuotaService>& routes) {
@@ -73,7 +87,9 @@ void QuotaService::RegisterMethods(const ShardRoutes<QuotaService>& routes) {
 Task<Result<pb::CollectUsageResponse>> QuotaService::CollectUsage(
     CallContext& /*call*/, const pb::CollectUsageRequest& request) {
   if (request.should_close_streams()) CO_RETURN_IF_ERROR(co_await CloseStreams(request));
-  if (request.should_apply_decisions()) co_await inodes_.locks().ApplyDecisions({});
+  // A round can refuse a request, so it must see each removal that has returned.
+  if (request.should_apply_decisions() || request.has_round())
+    co_await inodes_.locks().ApplyDecisions({});
   if (request.should_commit_writes()) {
     if (request.has_round()) CO_RETURN_IF_ERROR(co_await ReadUsage(request));
     co_await admitted_writes_.CommitWrites(
@@ -111,6 +127,9 @@ Task<Result<pb::CollectUsageResponse>> QuotaService::ReadUsage(
     for (const uint64_t quota_id : request.quota_ids()) {
       ASSIGN_OR_RETURN(*response.add_usages(), LoadQuotaUsage(transaction, quota_id));
     }
+    // Only a nested quota's directory counts as a file.
+    if (request.quota_ids_size() > 1)
+      RETURN_IF_ERROR(ListRemovedQuotas(transaction, inodes_, shard_.shard_id, request, response));
     ASSIGN_OR_RETURN(const uint64_t rename_count, LoadUnassignedRenameCount(transaction));
     response.set_unassigned_rename_count(rename_count);
     ASSIGN_OR_RETURN(const auto inode_count, LoadInodeCount(transaction));

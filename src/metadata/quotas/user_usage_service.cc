@@ -4,6 +4,7 @@
 #include "metadata/peers/cross_shard_methods.h"
 #include "metadata/tables/inode_scan.h"
 #include "metadata/tables/user_usage.h"
+#include "metadata/tables/xattr_charges.h"
 #include "protocol/quota_methods.h"
 
 namespace epochfs {
@@ -37,6 +38,7 @@ Task<Status> UserUsageService::Start() {
     tasks_.Spawn(FetchLimitedUsersUntilSuccess());
   }
   tasks_.Spawn(RunInitialCount(shard_, [this] { return ContinueFirstCount(); }));
+  tasks_.Spawn(CorrectXattrCharges(shard_));
   co_return {};
 }
 

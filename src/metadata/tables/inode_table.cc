@@ -7,6 +7,7 @@
 #include "metadata/tables/inode_count.h"
 #include "metadata/tables/usage_table.h"
 #include "metadata/tables/user_usage.h"
+#include "metadata/tables/xattr_charges.h"
 #include "protocol/directory_cookie.h"
 #include "protocol/directory_partition.h"
 #include "shard/keys.h"
@@ -18,6 +19,7 @@ Partition GetInodePartition(uint64_t inode) { return {Table::kInode, inode}; }
 
 void WriteRow(Transaction& transaction, const pb::StoredInode& inode, InodeChange change) {
   ChargeOwner(transaction, inode.attributes(), change);
+  MoveXattrCharge(transaction, inode);
   PutMessage(transaction, GetInodePartition(inode.attributes().inode()), "", inode);
 }
 
@@ -111,6 +113,7 @@ Status InodeTable::Delete(Transaction& transaction, const pb::StoredInode& inode
     for (const std::string& name : names) transaction.Delete(xattrs, name);
   }
   ReleaseCharges(transaction, inode);
+  ReleaseXattrCharge(transaction, inode);
   ChangeInodeCount(transaction, inode, -1);
   ChargeOwner(transaction, attributes, InodeChange::kDeletion);
   transaction.Delete(GetInodePartition(attributes.inode()), "");

@@ -1,6 +1,7 @@
 #include "metadata/tables/usage_table.h"
 
 #include "base/log.h"
+#include "metadata/tables/xattr_charges.h"
 #include "protocol/quota_methods.h"
 #include "shard/keys.h"
 
@@ -13,6 +14,12 @@ constexpr Partition kUserPartition{Table::kQuotaUsage, 3};  // The keys are quot
 
 Partition GetUsagePartition(uint64_t quota_id) {
   return IsUserQuota(quota_id) ? kUserPartition : kUsagePartition;
+}
+
+Result<pb::QuotaUsage> LoadRow(Transaction& transaction, uint64_t quota_id) {
+  ASSIGN_OR_RETURN(const auto value,
+                   transaction.Get(GetUsagePartition(quota_id), EncodeKey(quota_id)));
+  return ParseValue<pb::QuotaUsage>(value.value_or(""));
 }
 
 void ChangeUsage(Transaction& transaction, uint64_t quota_id, const pb::QuotaUsage& delta) {
@@ -31,9 +38,10 @@ void AddQuotaUsage(const pb::QuotaUsage& usage, pb::QuotaUsage& total) {
 }
 
 Result<pb::QuotaUsage> LoadQuotaUsage(Transaction& transaction, uint64_t quota_id) {
-  ASSIGN_OR_RETURN(const auto value,
-                   transaction.Get(GetUsagePartition(quota_id), EncodeKey(quota_id)));
-  return ParseValue<pb::QuotaUsage>(value.value_or(""));
+  ASSIGN_OR_RETURN(pb::QuotaUsage usage, LoadRow(transaction, quota_id));
+  ASSIGN_OR_RETURN(const int64_t xattr_bytes, LoadXattrBytes(transaction, quota_id));
+  usage.set_bytes(usage.bytes() + xattr_bytes);
+  return usage;
 }
 
 Status ScanUserRows(Transaction& transaction, uint64_t begin_uid,
@@ -52,7 +60,7 @@ Status ScanUserRows(Transaction& transaction, uint64_t begin_uid,
 void UpdateQuotaUsage(Transaction& transaction, uint64_t quota_id,
                       absl::FunctionRef<void(pb::QuotaUsage&)> update) {
   if (quota_id == 0) return;
-  Result<pb::QuotaUsage> usage = LoadQuotaUsage(transaction, quota_id);
+  Result<pb::QuotaUsage> usage = LoadRow(transaction, quota_id);
   if (HasErrorCode(usage, ErrorCode::kRetry)) return;
   CHECK(usage, "quota_id={}: {}", quota_id, usage.error().message);
   update(*usage);

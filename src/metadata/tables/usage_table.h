@@ -24,6 +24,7 @@ inline std::array<uint64_t, 2> GetQuotaIds(const pb::StoredStream& stream) {
 }
 
 void AddQuotaUsage(const pb::QuotaUsage& usage, pb::QuotaUsage& total);
+// Unlike the rows, its bytes include the charges of extended attributes.
 Result<pb::QuotaUsage> LoadQuotaUsage(Transaction& transaction, uint64_t quota_id);
 // Visits the rows of the users from `begin_uid` on in ascending order, until `visitor` returns
 // false.

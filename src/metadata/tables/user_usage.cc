@@ -6,6 +6,7 @@
 #include "base/log.h"
 #include "metadata/tables/inode_scan.h"
 #include "metadata/tables/usage_table.h"
+#include "metadata/tables/xattr_charges.h"
 #include "protocol/quota_methods.h"
 
 namespace epochfs {
@@ -211,6 +212,11 @@ Result<pb::ListUserUsageResponse> ListUserUsage(Transaction& transaction, uint64
         usage.set_reserved_bytes(row.reserved_bytes());
         return response.usages_size() < kUserPageSize;
       }));
+  for (pb::UserUsage& usage : *response.mutable_usages()) {
+    ASSIGN_OR_RETURN(const int64_t bytes,
+                     LoadXattrBytes(transaction, MakeUserQuotaId(usage.uid())));
+    usage.set_xattr_bytes(bytes);
+  }
   response.set_is_end(response.usages_size() < kUserPageSize);
   return response;
 }

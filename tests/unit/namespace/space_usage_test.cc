@@ -59,6 +59,41 @@ TEST(SpaceUsageTest, NearestQuotaGivesTheUsageAndEveryEnclosingOneALimit) {
   EXPECT_EQ(GetSpaceUsage(fixture, "/a/inner").available_bytes, 7000U);
 }
 
+TEST(SpaceUsageTest, RemovedDirectoryWithAQuotaIsNotCounted) {
+  NamespaceFixture fixture(/*shard_count=*/3);
+  SetQuota(fixture, "/a", kNoQuotaLimit, /*file_limit=*/10);
+  for (const char* path : {"/a/kept", "/a/removed", "/a/removed/nested"}) {
+    fixture.ExpectSuccess({MakeDirectory(path)});
+    SetQuota(fixture, path, kNoQuotaLimit, /*file_limit=*/5);
+  }
+  EXPECT_EQ(GetSpaceUsage(fixture, "/a").available_file_count, 7U);
+  fixture.ExpectSuccess({RemoveDirectory("/a/removed/nested"), RemoveDirectory("/a/removed")});
+  EXPECT_EQ(GetSpaceUsage(fixture, "/a").available_file_count, 9U);
+}
+
+TEST(SpaceUsageTest, UnlinkOnAnotherShardFreesTheQuotaThroughAFailover) {
+  NamespaceFixture fixture(/*shard_count=*/4);
+  SetQuota(fixture, "/", /*byte_limit=*/kMiB, kNoQuotaLimit);
+  std::vector<std::string> directories = {"/a", "/b", "/c", "/d"};
+  std::ranges::sort(directories, {},
+                    [&](const std::string& path) { return GetShard(fixture.GetInodeId(path)); });
+  Client& client = fixture.DrawClient();
+  const std::string content(700'000, 'x');
+  for (int round = 0; round < 4; ++round) {
+    ASSERT_OK(fixture.simulator().Run(WriteFile(client, directories[1] + "/old", content)));
+    ASSERT_OK(fixture.simulator().Run(
+        RenamePath(client, directories[1] + "/old", directories[2] + "/old")));
+    fixture.simulator().RunFor(kCacheDuration);
+    SimulatedProcess& server = fixture.cluster().GetActiveServer(ShardId{1});
+    ASSERT_OK(fixture.simulator().Run(UnlinkPath(client, directories[2] + "/old")));
+    server.Crash();
+    ASSERT_OK(fixture.simulator().Run(WriteFile(client, directories[3] + "/new", content)));
+    ASSERT_OK(fixture.simulator().Run(UnlinkPath(client, directories[3] + "/new")));
+    server.Restart();
+    fixture.simulator().RunFor(1min);
+  }
+}
+
 TEST(SpaceUsageTest, InodeCountEqualsAWalkAfterFailovers) {
   NamespaceFixture fixture(/*shard_count=*/3);
   for (int index = 0; index < 40; ++index) {

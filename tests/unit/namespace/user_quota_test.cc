@@ -4,6 +4,7 @@
 #include "inspection/user_totals.h"
 #include "metadata/active_shard.h"
 #include "metadata/tables/usage_table.h"
+#include "metadata/tables/xattr_charges.h"
 #include "shard/server/shard_server.h"
 #include "support/client_files.h"
 #include "support/quota_admin.h"
@@ -348,42 +349,105 @@ TEST(UserQuotaTest, UserWithoutALimitNeedsNoAuthority) {
   EXPECT_EQ(GetMetricTotals().at("epochfs_quota_rounds_total"), round_count);
 }
 
-// Adds a wrong row for each of more users than one page has, once its first count has ended.
-class MiscountingShard final : public ActiveShard {
- public:
-  static constexpr uint32_t kUserCount = 1500;
+TEST(UserQuotaTest, LargeXattrsCountAgainstBothQuotas) {
+  UserFixture fixture;
+  fixture.SetLimits(/*byte_limit=*/100'000, kNoQuotaLimit);
+  SetQuota(fixture, "/b", /*byte_limit=*/100'000, kNoQuotaLimit);
+  const std::string value(60'000, 'x');
+  const int64_t charged_bytes = 60'006 - kUnchargedXattrBytes;
+  const auto get_bytes = [&](uint32_t uid) { return fixture.FetchTotals().value()[uid].bytes(); };
+  const Credentials user = MakeUser(kUid);
+  fixture.ExpectSuccess(
+      {MakeFile("/a/file"), MakeDirectory("/c/directory"), SetXattr("/a/file", "user.1", value),
+       SetXattr("/a/file", "user.1", value)},
+      user);
+  EXPECT_EQ(get_bytes(kUid), charged_bytes);
+  EXPECT_EQ(fixture.Execute(SetXattr("/a/file", "user.2", value), user), EDQUOT);
+  EXPECT_EQ(fixture.Execute(SetXattr("/c/directory", "user.1", value), user), EDQUOT);
+  Client& client = fixture.DrawClient();
+  EXPECT_ERROR(fixture.AppendBytes(client, fixture.CreateFile(client, "/d/data"), 60'000),
+               ErrorCode::kQuotaExceeded);
 
-  explicit MiscountingShard(const ShardContext& shard) : ActiveShard(shard) {
-    tasks_.Spawn(AddWrongRows(shard));
+  fixture.ChangeOwner(client, "/a/file", kOtherUid);
+  fixture.ExpectSuccess({SetXattr("/c/directory", "user.1", value)}, user);
+  EXPECT_EQ(get_bytes(kOtherUid), charged_bytes);
+  fixture.ExpectSuccess({RemoveDirectory("/c/directory")});
+  EXPECT_EQ(get_bytes(kUid), 0);
+
+  fixture.ExpectSuccess({MakeFile("/b/file"), SetXattr("/b/file", "user.1", value)});
+  EXPECT_EQ(fixture.Execute(SetXattr("/b/file", "user.2", value)), EDQUOT);
+  fixture.ExpectSuccess(
+      {SetXattr("/b/file", "user.1", std::nullopt), SetXattr("/b/file", "user.2", value)});
+  SetQuota(fixture, "/a", /*byte_limit=*/100'000, kNoQuotaLimit);  // It counts the existing ones.
+  EXPECT_EQ(fixture.Execute(SetXattr("/a/file", "user.2", value)), EDQUOT);
+  fixture.ExpectConsistency();
+}
+
+// A shard that runs `kCorruptRows` beside its services.
+template <Task<> (*kCorruptRows)(const ShardContext&)>
+class CorruptingShard final : public ActiveShard {
+ public:
+  explicit CorruptingShard(const ShardContext& shard) : ActiveShard(shard) {
+    tasks_.Spawn(kCorruptRows(shard));
   }
 
-  static void RegisterMethods(const ShardRoutes<MiscountingShard>& routes) {
+  static void RegisterMethods(const ShardRoutes<CorruptingShard>& routes) {
     ActiveShard::RegisterMethods(routes.Select([](auto& shard) -> ActiveShard& { return shard; }));
+  }
+  static Task<Status> RunServer(Runtime& runtime, ServerOptions server_options,
+                                MetadataServerOptions options) {
+    return RunShardServer(runtime, std::move(server_options), options,
+                          ShardApplication::Create<CorruptingShard>());
   }
 
  private:
-  static Task<> AddWrongRows(const ShardContext& shard) {
-    co_await shard.runtime.Sleep(10s);
-    EXPECT_OK(co_await shard.store.Execute([](Transaction& transaction) {
-      for (uint32_t uid = 0; uid < kUserCount; ++uid) {
-        UpdateQuotaUsage(transaction, MakeUserQuotaId(uid),
-                         [](pb::QuotaUsage& usage) { usage.set_bytes(usage.bytes() + 7); });
-      }
-      return Status();
-    }));
-  }
-
   TaskScope tasks_;
 };
 
+// Leaves the charge of a deleted inode, as release 0.3.0 does.
+Task<> AddStaleCharge(const ShardContext& shard) {
+  co_await shard.runtime.Sleep(1min);
+  EXPECT_OK(co_await shard.store.Execute([](Transaction& transaction) {
+    pb::StoredInode inode;
+    inode.mutable_attributes()->set_inode(transaction.AllocateId());
+    inode.mutable_attributes()->set_xattr_count(1);
+    transaction.DeclareNew({Table::kXattr, inode.attributes().inode()});
+    transaction.Put({Table::kXattr, inode.attributes().inode()}, "user.1", std::string(9000, 'x'));
+    return ChargeXattrs(transaction, inode, [](int64_t) { return Status(); });
+  }));
+}
+
+TEST(UserUsageTest, TakeoverCorrectsTheChargeOfXattrs) {
+  Simulator simulator(/*seed=*/1);
+  ShardClusterFixture cluster(simulator, {.shard_count = 1},
+                              CorruptingShard<AddStaleCharge>::RunServer);
+  simulator.RunFor(70s);
+  ConnectionPool pool(simulator.driver(), MapServiceFixture::GetKeyring(Role::kAdmin));
+  const RpcClient rpc(pool);
+  EXPECT_GT(simulator.Run(FetchUserTotals(rpc, cluster.follower()))->at(0).bytes(), 0);
+  cluster.GetActiveServer(ShardId{0}).Crash();
+  simulator.RunFor(20s);
+  EXPECT_EQ(simulator.Run(FetchUserTotals(rpc, cluster.follower()))->at(0).bytes(), 0);
+}
+
+constexpr uint32_t kWrongRowCount = 1500;
+
+// Adds a wrong row for each of more users than one page has, once the first count has ended.
+Task<> AddWrongRows(const ShardContext& shard) {
+  co_await shard.runtime.Sleep(10s);
+  EXPECT_OK(co_await shard.store.Execute([](Transaction& transaction) {
+    for (uint32_t uid = 0; uid < kWrongRowCount; ++uid) {
+      UpdateQuotaUsage(transaction, MakeUserQuotaId(uid),
+                       [](pb::QuotaUsage& usage) { usage.set_bytes(usage.bytes() + 7); });
+    }
+    return Status();
+  }));
+}
+
 TEST(UserUsageTest, FsckFindsAndRepairsWrongRows) {
   Simulator simulator(/*seed=*/1);
-  ShardClusterFixture cluster(
-      simulator, {.shard_count = 1},
-      [](Runtime& runtime, ServerOptions server_options, MetadataServerOptions options) {
-        return RunShardServer(runtime, std::move(server_options), options,
-                              ShardApplication::Create<MiscountingShard>());
-      });
+  ShardClusterFixture cluster(simulator, {.shard_count = 1},
+                              CorruptingShard<AddWrongRows>::RunServer);
   simulator.RunFor(20s);
   ConnectionPool pool(simulator.driver(), MapServiceFixture::GetKeyring(Role::kAdmin));
   const RpcClient rpc(pool);
@@ -393,8 +457,7 @@ TEST(UserUsageTest, FsckFindsAndRepairsWrongRows) {
     EXPECT_OK(simulator.Run(CheckFileSystem(source, rpc, cluster.follower(), report)));
     return report;
   };
-  EXPECT_EQ(simulator.Run(FetchUserTotals(rpc, cluster.follower()))->size(),
-            MiscountingShard::kUserCount);
+  EXPECT_EQ(simulator.Run(FetchUserTotals(rpc, cluster.follower()))->size(), kWrongRowCount);
   EXPECT_EQ(run_fsck().problems.at(0),
             "the usage of uid=0 on shard=0 differs from its inodes by bytes=+7 files=+0");
   EXPECT_EQ(run_fsck().miscounted_shards, std::set{ShardId{0}});
