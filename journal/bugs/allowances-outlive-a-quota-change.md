@@ -12,4 +12,6 @@ limit and a newly nested quota had the same order.
 **Fix.** All three changes first take the allowances from every shard. After a failover, a shard then asks for a new one. Taking all allowances at each start of the
 authority was rejected: with a second shard down, every write under a quota would wait.
 
-**Cost.** One more call to each shard per change of a quota. **Test.** `NoAllowanceOutlivesAFailoverAtTheEndOfTheCount`.
+**Cost.** One more call to each shard per change of a quota.
+
+**Tests.** `NoAllowanceOutlivesAFailoverAtTheEndOfTheCount` and `NoAllowanceOutlivesAnInterruptedReduction`.

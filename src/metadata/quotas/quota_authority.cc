@@ -280,8 +280,7 @@ Task<Status> QuotaAuthority::LinkQuota(uint64_t quota_id, std::optional<uint64_t
   for (const uint64_t nested_id : nested_ids) {
     if (quotas.contains(nested_id)) quotas[nested_id].set_parent_id(quota_id);
   }
-  if (SelectQuotaFamily(quotas, quota_id).size() == 1)
-    co_return co_await StoreQuotas(std::move(quotas));
+  // The allowances and the streams' reservations are from before the tree was counted.
   CO_RETURN_IF_ERROR(co_await StoreQuotasAndResetAllowances(std::move(quotas), quota_id));
   permit.reset();
   co_return co_await CloseStreams(quota_id);

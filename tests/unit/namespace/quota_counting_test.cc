@@ -1,6 +1,9 @@
 // Counting an existing tree for a quota while clients rename its directories.
+#include <fcntl.h>
+
 #include "map/shard_call.h"
 #include "protocol/quota_methods.h"
+#include "support/client_files.h"
 #include "support/namespace_fixture.h"
 #include "support/quota_admin.h"
 
@@ -61,34 +64,79 @@ TEST(QuotaCountingTest, RenamedDirectoryHidesNoFileAfterAFailover) {
   EXPECT_EQ(CountFiles(fixture, directory, move_directory()), kDepth + 1);
 }
 
-TEST(QuotaCountingTest, NoAllowanceOutlivesAFailoverAtTheEndOfTheCount) {
-  constexpr int64_t kFileLimit = 64;
-  // With an idle server, the failover would also move the other shard, and so end its allowance.
-  NamespaceFixture fixture({.shard_count = 2, .metadata_server_count = 2}, {}, /*seed=*/1,
-                           /*client_count=*/1);
-  Simulator& simulator = fixture.simulator();
-  ASSERT_EQ(GetShard(InodeId{fixture.GetAttributes("/a").inode()}), kQuotaAuthorityShard);
-  ASSERT_NE(GetShard(InodeId{fixture.GetAttributes("/b").inode()}), kQuotaAuthorityShard);
-  fixture.ExpectSuccess({RenamePath("/b", "/a/b")});
-  std::string path = "/a";  // The files are counted after the first allowances have been divided.
-  while (path.size() < 8 ||
-         GetShard(InodeId{fixture.GetAttributes(path).inode()}) != kQuotaAuthorityShard)
-    fixture.ExpectSuccess({MakeDirectory(path += "/x")});
+// /a is on the authority's shard, and /a/b on the other.
+class QuotaChangeTest : public testing::Test {
+ protected:
+  QuotaChangeTest() {
+    EXPECT_EQ(FindShard("/a"), kQuotaAuthorityShard);
+    EXPECT_NE(FindShard("/b"), kQuotaAuthorityShard);
+    fixture_.ExpectSuccess({RenamePath("/b", "/a/b")});
+    while (deep_path_.size() < 64 || FindShard(deep_path_) != kQuotaAuthorityShard)
+      fixture_.ExpectSuccess({MakeDirectory(deep_path_ += "/x")});
+  }
+
+  ShardId FindShard(const std::string& path) {
+    return GetShard(InodeId{fixture_.GetAttributes(path).inode()});
+  }
+  // Crashes the authority when the journal write of that change is sent, but not acknowledged.
+  void CrashAtChange(int change_number) {
+    simulator_.AddTracePointObserver([=, this](SimulatedProcess& process, std::string_view name) {
+      if (name != "quota.storing_change" || ++change_count_ != change_number) return;
+      driver_.StartTimer(crash_timer_, driver_.GetDeadline(50us), [&process] { process.Crash(); });
+    });
+  }
+  Status CreateFile(const std::string& path) {
+    return simulator_.Run(ExecuteOperation(fixture_.DrawClient(), {}, MakeFile(path)));
+  }
+
+  // With an idle server, a failover would also move the other shard, and so end its allowance.
+  NamespaceFixture fixture_{{.shard_count = 2, .metadata_server_count = 2}, {}, /*seed=*/1, /*client_count=*/1};
+  Simulator& simulator_ = fixture_.simulator();
+  SimulatedProcess& driver_ = simulator_.driver();
+  std::string deep_path_ = "/a";  // It is counted after the first allowances have been divided.
+  int change_count_ = 0;
+  Timer crash_timer_;
+};
+
+TEST_F(QuotaChangeTest, NoAllowanceOutlivesAFailoverAtTheEndOfTheCount) {
+  constexpr int64_t kFileLimit = 256;
   for (int64_t index = 0; index < kFileLimit; ++index)
-    fixture.ExpectSuccess({MakeFile(fmt::format("{}/{}", path, index))});
-  int change_count = 0;  // The first change adds the quota, and the second activates it.
-  Timer crash_timer;
-  simulator.AddTracePointObserver([&](SimulatedProcess& process, std::string_view name) {
-    if (name != "quota.storing_change" || ++change_count != 2) return;
-    // The journal write is then sent, but not yet acknowledged.
-    simulator.driver().StartTimer(crash_timer, simulator.driver().GetDeadline(50us),
-                                  [&process] { process.Crash(); });
+    ASSERT_OK(CreateFile(fmt::format("{}/{}", deep_path_, index)));
+  CrashAtChange(3);  // The changes add the quota, link it to its parent and activate it.
+  SetQuota(fixture_, "/a", kNoQuotaLimit, kFileLimit);
+  simulator_.RunFor(10s);
+  ASSERT_EQ(change_count_, 3);
+  EXPECT_ERROR(CreateFile("/a/b/excess"), ErrorCode::kQuotaExceeded);
+}
+
+TEST_F(QuotaChangeTest, NoAllowanceOutlivesAnInterruptedReduction) {
+  SetQuota(fixture_, "/a", kNoQuotaLimit, /*file_limit=*/1000);
+  CrashAtChange(1);
+  pb::SetQuotaRequest request;
+  request.set_quota_id(fixture_.GetAttributes("/a").inode());
+  request.set_file_limit(1);
+  ConnectionPool pool(driver_, MapServiceFixture::GetKeyring(Role::kAdmin));
+  ASSERT_FALSE(simulator_.Run(driver_.RunWithTimeout(
+      CallShard(RpcClient(pool), fixture_.cluster().follower(), kQuotaAuthorityShard, kSetQuota, request),
+      100ms)));
+  simulator_.RunFor(10s);
+  ASSERT_EQ(CallAsAdmin(fixture_, kListQuotas).value().entries(0).quota().file_limit(), 1);
+  EXPECT_ERROR(CreateFile("/a/b/excess"), ErrorCode::kQuotaExceeded);
+}
+
+TEST_F(QuotaChangeTest, NoReservationOutlivesTheCount) {
+  Client& client = fixture_.DrawClient();
+  ASSERT_OK(simulator_.Run(WriteFile(client, deep_path_ + "/large", std::string(2 * kMiB, 'x'))));
+  ASSERT_OK_AND_ASSIGN(const FileHandle file,
+                       simulator_.Run(OpenFileHandle(client, "/a/log", O_WRONLY | O_CREAT)));
+  const auto append_byte = [&] { return client.Write(file, std::nullopt, Bytes::Copy("x")); };
+  TaskScope appends;
+  appends.Spawn([&]() -> Task<> {
+    while (co_await append_byte()) co_await driver_.Sleep(1ms);
   });
-  SetQuota(fixture, "/a", kNoQuotaLimit, kFileLimit);
-  simulator.RunFor(10s);
-  ASSERT_EQ(change_count, 2);
-  EXPECT_ERROR(simulator.Run(ExecuteOperation(fixture.DrawClient(), {}, MakeFile("/a/b/excess"))),
-               ErrorCode::kQuotaExceeded);
+  SetQuota(fixture_, "/a", /*byte_limit=*/kMiB, kNoQuotaLimit);
+  ASSERT_EQ(CallAsAdmin(fixture_, kListQuotas).value().entries(0).quota().state(), pb::Quota::ACTIVE);
+  EXPECT_ERROR(simulator_.Run(append_byte()), ErrorCode::kQuotaExceeded);
 }
 
 TEST(QuotaCountingTest, RenamesOfANestedQuotaDoNotRepeatTheCount) {
