@@ -2,6 +2,9 @@
 
 #include <sys/stat.h>
 
+#include <algorithm>
+#include <deque>
+
 #include "runtime/for_each.h"
 
 namespace epochfs {
@@ -15,7 +18,7 @@ struct Level {
   InodeId inode{};
   uint64_t cookie = 0;
   bool is_listed = false;
-  std::vector<std::string> subdirectory_names;  // Those of the last page that remain.
+  std::deque<std::string> subdirectory_names;  // Those of the last page that remain.
 };
 
 // Another process may remove an entry or its directory first.
@@ -32,6 +35,8 @@ Task<Status> RemoveNextPage(Client& client, const Credentials& caller, Level& le
                       co_await client.ReadDirectory(caller, level.inode, level.cookie));
   level.is_listed = page.is_end;
   if (!page.entries.empty()) level.cookie = page.entries.back().cookie;
+  // An interrupted removal then leaves a predictable rest.
+  std::ranges::sort(page.entries, {}, &DirectoryPage::Entry::name);
   const auto remove_entry = [&](DirectoryPage::Entry& entry) -> Task<Status> {
     if (!S_ISDIR(entry.file_type))
       co_return IgnoreMissing(co_await client.Unlink(caller, level.inode, entry.name));
@@ -63,8 +68,8 @@ Task<Status> RemoveTree(Client& client, const Credentials& caller, ParentAndName
     Status status;
     if (!level.subdirectory_names.empty()) {
       ParentAndName child{.parent = level.inode,
-                          .name = std::move(level.subdirectory_names.back())};
-      level.subdirectory_names.pop_back();
+                          .name = std::move(level.subdirectory_names.front())};
+      level.subdirectory_names.pop_front();
       status = co_await enter_directory(std::move(child));
     } else if (!level.is_listed) {
       status = co_await RemoveNextPage(client, caller, level);
