@@ -9,6 +9,7 @@
 #include "protocol/directory_partition.h"
 #include "protocol/limits.h"
 #include "protocol/permissions.h"
+#include "protocol/snapshot_list_name.h"
 
 namespace epochfs {
 namespace {
@@ -59,9 +60,17 @@ Status CheckExpectedInode(const ResolvedName& entry, uint64_t expected_inode) {
   return MakeNameError(ErrorCode::kStale, entry, fmt::format("is not inode={}", expected_inode));
 }
 
+// An entry named kSnapshotListName hides the directory's snapshots from all its users.
+Status CheckMayUseName(const pb::Credentials& caller, const ResolvedName& entry) {
+  if (entry.name != kSnapshotListName || HasOwnerRights(caller, entry.directory.attributes()))
+    return {};
+  return MakeNameError(ErrorCode::kNotPermitted, entry, "is reserved for the directory's owner");
+}
+
 Status CheckMayAdd(const pb::Credentials& caller, const ResolvedName& entry) {
   RETURN_IF_ERROR(CheckAbsent(entry));
-  return CheckAccess(caller, entry.directory.attributes(), W_OK);
+  RETURN_IF_ERROR(CheckAccess(caller, entry.directory.attributes(), W_OK));
+  return CheckMayUseName(caller, entry);
 }
 
 // Returns the nearest quota at or above `directory`, or 0. Unlike the directory's quota_id, that is
@@ -197,6 +206,7 @@ Result<pb::StoredInode> ReadForMove(OperationPlan& plan, const pb::Credentials& 
 // Gives the name `destination` to `moved`, the inode of `source`. Changes no entry.
 Status PlanInodeMove(OperationPlan& plan, const pb::Credentials& caller, const ResolvedName& source,
                      const ResolvedName& destination, const pb::StoredInode& moved) {
+  RETURN_IF_ERROR(CheckMayUseName(caller, destination));
   const bool is_parent_change = source.is_directory() && source.parent() != destination.parent();
   if (is_parent_change) RETURN_IF_ERROR(CheckAccess(caller, moved.attributes(), W_OK));
   RETURN_IF_ERROR(CheckQuotaOfRename(plan, source, destination, moved));

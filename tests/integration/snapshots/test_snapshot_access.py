@@ -20,6 +20,7 @@ import epochfs
 from epochfs.fsspec_adapter import EpochFileSystem
 from harness import Cluster, wait_until
 from harness.acl import ACCESS_ACL, encode_user_acl
+from harness.system_calls import RENAME_EXCHANGE, renameat2
 from harness.trees import ACL_USER_ID, MIB, create_project, describe_tree
 from metadata.test_directory_split import SPLIT_ENTRY_COUNT, is_split, split_small_directories
 from mounts.test_mount_differential import act_as_user
@@ -353,6 +354,57 @@ def test_real_entry_takes_precedence(project: Project, command: str) -> None:
         assert (entry / "file" if entry.is_dir() else entry).read_text() == "real\n"
     get_output("rm -r .snapshots", project.live)
     assert os.listdir(snapshot.parent) == [snapshot.name, later_name]
+
+
+@pytest.mark.parametrize(
+    "command",
+    [
+        "mkdir .snapshots",
+        "mkdir other && mv -T other .snapshots",
+        "ln -s other .snapshots",
+        "echo real > .snapshots",
+        "echo real > other && ln other .snapshots",
+    ],
+)
+@pytest.mark.parametrize("mode", [0o777, 0o1777], ids=oct)
+def test_only_the_owner_of_a_directory_hides_its_snapshots(
+    project: Project, command: str, mode: int
+) -> None:
+    project.live.chmod(mode)
+    snapshot = project.take_snapshot()
+    assert "not permitted" in run_shell(command, project.observed, ACL_USER_ID).stderr
+    assert (snapshot / "notes.txt").exists()
+    os.chown(project.live, ACL_USER_ID, -1)
+    assert run_shell(f"rm -rf other && {command}", project.observed, ACL_USER_ID).returncode == 0
+    assert ".snapshots" in os.listdir(project.live)
+
+
+def test_other_user_cannot_replace_a_real_entry(project: Project) -> None:
+    project.live.chmod(0o777)
+    entry, other = project.live / ".snapshots", project.live / "other"
+    entry.touch()
+    with act_as_user(ACL_USER_ID):
+        other.touch()
+        for source, target, flags in [
+            (other, entry, 0),
+            (other, entry, RENAME_EXCHANGE),
+            (entry, other, RENAME_EXCHANGE),
+        ]:
+            assert get_errno(partial(renameat2, source, target, flags)) == errno.EPERM
+
+
+def test_subdirectory_mount_hides_content_from_before_a_move_into_it(project: Project) -> None:
+    (project.live / "outside").mkdir()
+    (project.live / "outside" / "private").touch()
+    mount = project.cluster.mount("--subdirectory", f"{project.live.name}/data")
+    earlier_name = project.take_snapshot().name
+    (project.live / "outside" / "private").unlink()
+    (project.live / "outside").rename(project.live / "data" / "moved")
+    later_name = project.take_snapshot().name
+    assert os.listdir(mount / "moved" / ".snapshots") == [later_name]
+    assert not (mount / "moved" / ".snapshots" / earlier_name).exists()
+    assert (mount / ".snapshots" / earlier_name).exists()
+    assert (project.observed / "data/moved/.snapshots" / earlier_name / "private").exists()
 
 
 def test_library_creates_a_real_entry(project: Project) -> None:
