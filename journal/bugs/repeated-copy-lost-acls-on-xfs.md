@@ -5,6 +5,6 @@
 **Cause.** For root, XFS lists each ACL a second time as `trusted.SGI_ACL_*`. The command copied and removed that name like any other.
 
 **Fix.** An attribute that describes its file system is neither read, set nor removed: `trusted.SGI_*` and `security.evm`. Those that 0.3.0 has stored in EpochFS are ignored too.
-The manual's rsync commands filter the same names.
+`rsync -AX` loses the ACLs in the same way on its second run, so the manual's backup and migration filter those names.
 
-**Test.** `test_acls_survive_repeated_copies_to_and_from_xfs`.
+**Tests.** `test_acls_survive_repeated_copies_to_and_from_xfs` and `test_acls_survive_repeated_backups_to_xfs`.

@@ -4,8 +4,8 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <bit>
 #include <filesystem>
-#include <ranges>
 #include <utility>
 
 namespace epochfs::tree {
@@ -53,7 +53,8 @@ Result<CachedDirectory::Handle> CachedDirectory::Open() {
   for (CachedDirectory* next = this; !(handle = next->FindHandle()); next = next->parent_) {
     closed_directories.push_back(next);
   }
-  for (CachedDirectory* directory : std::views::reverse(closed_directories)) {
+  for (size_t distance = closed_directories.size(); distance-- > 0;) {
+    CachedDirectory* const directory = closed_directories[distance];
     ASSIGN_OR_RETURN(HostFile file,
                      OpenHostFile(handle->GetChild(directory->name_), O_PATH | O_DIRECTORY,
                                   "cannot open its directory again"));
@@ -63,7 +64,11 @@ Result<CachedDirectory::Handle> CachedDirectory::Open() {
                        directory->name_);
     }
     file.status = expected;
-    handle = directory->InsertHandle(std::move(file));
+    // All ancestors would evict the other paths of the walk. With these, the return from a depth
+    // takes a logarithmic number of opens for each directory.
+    const bool should_cache = distance == 0 || std::has_single_bit(distance);
+    handle = should_cache ? directory->InsertHandle(std::move(file))
+                          : std::make_shared<const HostFile>(std::move(file));
   }
   return handle;
 }

@@ -253,10 +253,16 @@ Status CopyNonDirectory(const HostFile& source, const Location& destination, Dir
 }
 
 Status CopyHardLink(const Location& target, const Location& destination, Progress& progress) {
-  const auto create = [&](const Location& location) {
-    return CheckSystemCall(
-        linkat(target.directory, target.name.c_str(), location.directory, location.name.c_str(), 0),
-        "cannot create the hard link");
+  const auto create = [&](const Location& location) -> Status {
+    const int result =
+        linkat(target.directory, target.name.c_str(), location.directory, location.name.c_str(), 0);
+    if (result < 0 && errno == EXDEV) {
+      return MakeError(ErrorCode::kCrossDevice,
+                       "its other hard link {:?} is under another quota or mount; copy each of "
+                       "those directories with its own command, which makes separate files",
+                       target.name);
+    }
+    return CheckSystemCall(result, "cannot create the hard link");
   };
   if (Status status = create(destination); !HasErrorCode(status, ErrorCode::kAlreadyExists)) {
     return status;

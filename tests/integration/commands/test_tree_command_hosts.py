@@ -23,6 +23,7 @@ from harness.tree_commands import (
     run_as_user,
 )
 from harness.trees import MIB, describe_tree
+from snapshots.test_snapshot_commands import run_backup_script
 
 MKFS_OPTIONS: dict[str, list[str]] = {"ext4": ["-b", "4096", "-O", "^ea_inode"], "xfs": []}
 
@@ -68,6 +69,18 @@ def test_acls_survive_repeated_copies_to_and_from_xfs(
     os.removexattr(second_copy / "shared", ACCESS_ACL)
     copy_tree(second_copy, host_file_system / "second")
     assert read_acls(host_file_system / "second" / "shared") == {}
+
+
+@pytest.mark.parametrize("host_file_system", ["xfs"], indirect=True)
+def test_acls_survive_repeated_backups_to_xfs(
+    shared_cluster: Cluster, host_file_system: Path, mounted_directories: Directories
+) -> None:
+    source, backup = mounted_directories[0], host_file_system / "backup"
+    (source / "file").touch()
+    os.setxattr(source / "file", ACCESS_ACL, encode_user_acl([USER_ID], 6))
+    for _ in range(2):
+        assert run_backup_script(shared_cluster, source, backup) == 0
+        assert read_acls(backup / "file") == read_acls(source / "file")
 
 
 @pytest.mark.parametrize("host_file_system", ["ext4"], indirect=True)
@@ -206,3 +219,22 @@ def test_copy_skips_a_mount_of_its_destination_in_the_source(local_directory: Pa
 
     assert "is DESTINATION itself" in result.stderr
     assert os.listdir(copy) == []
+
+
+def test_hard_link_between_quotas_gets_a_remedy_that_works(
+    shared_cluster: Cluster, local_directory: Path, mounted_directories: Directories
+) -> None:
+    destination, names = mounted_directories[0], ["directory-0", "directory-1"]
+    create_many_files(local_directory, 2, 1)
+    for name in names:
+        (destination / name).mkdir()
+        shared_cluster.run("quota", "set", f"{destination.name}/{name}", "--files", 100)
+
+    result = run_epochfs("copy-tree", local_directory, destination, check=False)
+
+    assert "is under another quota" in result.stderr
+    for name in names:
+        copy_tree(local_directory / name, destination / name)
+        assert (destination / name / "link").read_bytes() == (
+            local_directory / name / "link"
+        ).read_bytes()
