@@ -158,6 +158,9 @@ Status StepExecutor::ChangeInode(Transaction& transaction, const pb::InodeStep& 
     CopyReplicatedAttributes(step.replicated_attributes(), attributes);
   attributes.set_link_count(attributes.link_count() + step.link_delta());
   if (step.new_parent() != 0) attributes.set_parent(step.new_parent());
+  // An exclusion that followed a rename would silently keep the new path out of every backup.
+  if (step.has_added_link() && step.has_removed_link())
+    attributes.clear_is_excluded_from_snapshots();
   if (step.has_added_link() || step.has_removed_link())
     attributes.set_name_change_count(attributes.name_change_count() + 1);
   RETURN_IF_ERROR(ChangeLinks(transaction, step, record.time_ns(), inode));

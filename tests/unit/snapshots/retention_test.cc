@@ -158,6 +158,20 @@ TEST_F(RetentionTest, ExclusionIsEvaluatedInEachSnapshot) {
   EXPECT_EQ(CountStoredFiles(), 0);
 }
 
+TEST_F(RetentionTest, RenameOfTheDirectoryEndsItsExclusion) {
+  for (const std::string path : {"/a/renamed", "/a/moved"}) {
+    ExpectSuccess({MakeDirectory(path)});
+    SetExclusion(path, true);
+    WriteContent(path + "/file", MakeContent('a'));
+  }
+  ExpectSuccess({RenamePath("/a/renamed", "/a/archive"), RenamePath("/a/moved", "/b/archive")});
+  CreateSnapshot("after");
+  for (const std::string path : {"/a/archive/file", "/b/archive/file"}) {
+    ExpectSuccess({UnlinkPath(path)});
+    EXPECT_EQ(ReadContent("/.snapshots/after" + path), MakeContent('a'));
+  }
+}
+
 TEST_F(RetentionTest, OnlyTheOwnerOfADirectoryMayExcludeIt) {
   const std::string changes = "is_excluded_from_snapshots: true";
   Credentials user;
