@@ -2,6 +2,10 @@
 
 #include <SQLiteCpp/SQLiteCpp.h>
 #include <SQLiteCpp/VariadicBind.h>
+#include <fcntl.h>
+#include <sys/file.h>
+
+#include <cerrno>
 
 #include "base/utf8.h"
 #include "protocol/directory_partition.h"
@@ -76,6 +80,7 @@ IndexDatabase::~IndexDatabase() = default;
 Result<std::shared_ptr<IndexDatabase>> IndexDatabase::Open(const std::string& path,
                                                            const std::string& consumer_name) try {
   std::shared_ptr<IndexDatabase> index(new IndexDatabase(path));
+  RETURN_IF_ERROR(index->LockFile());
   RETURN_IF_ERROR(index->Load(consumer_name));
   index->database_->exec(
       "PRAGMA journal_mode = WAL; PRAGMA synchronous = FULL; PRAGMA cache_size = -262144;"
@@ -83,6 +88,19 @@ Result<std::shared_ptr<IndexDatabase>> IndexDatabase::Open(const std::string& pa
   return index;
 } catch (const SQLite::Exception& error) {
   return MakeDatabaseError(path, error);
+}
+
+Status IndexDatabase::LockFile() {
+  const std::string& path = database_->getFilename();
+  lock_ = FileDescriptor(open(path.c_str(), O_RDWR | O_CLOEXEC));
+  if (lock_.get() >= 0 && flock(lock_.get(), LOCK_EX | LOCK_NB) == 0) return {};
+  const int error = errno;
+  if (error != EWOULDBLOCK)
+    return MakeSystemError(error, fmt::format("cannot lock database={:?}", path));
+  return MakeError(ErrorCode::kBusy,
+                   "another indexer has database={:?} open; the index is current when `epochfs "
+                   "feed list` shows no lag",
+                   path);
 }
 
 Status IndexDatabase::Load(const std::string& consumer_name) {
@@ -103,6 +121,10 @@ Status IndexDatabase::Load(const std::string& consumer_name) {
                      "database={:?} is not an EpochFS index of format version {}",
                      database_->getFilename(), kFormatVersion);
   }
+  // A database belongs to its consumer from the first commit, which a refused run never makes.
+  SQLite::Statement rename(*database_, "UPDATE consumer SET name = ? WHERE commit_count = 0");
+  rename.bind(1, consumer_name);
+  rename.exec();
   if (const std::string name = database_->execAndGet("SELECT name FROM consumer").getString();
       name != consumer_name) {
     return MakeError(ErrorCode::kInvalidArgument, "database={:?} belongs to consumer={:?}",

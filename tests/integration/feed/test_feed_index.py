@@ -142,6 +142,29 @@ def test_index_refuses_unrelated_databases_and_lost_records(
     assert "is not bound to database" in run_indexer("first", "index")
 
 
+def test_refused_runs_disturb_no_indexer_and_bind_no_database(
+    cluster: Cluster, tmp_path: Path
+) -> None:
+    def run_indexer(name: str, file_name: str) -> str:
+        options = ("--database", tmp_path / file_name, "--until-current")
+        result = cluster.run("feed", "index", name, *options, check=False)
+        return result.stderr if result.returncode != 0 else ""
+
+    def add_entry(name: str) -> None:
+        with Client(cluster.config_path) as client:
+            client.symlink("target", name)
+        query = f"SELECT 1 FROM entries WHERE name = '{name}'"
+        wait_until(lambda: query_rows(tmp_path / "index", query), f"the index has {name}")
+
+    assert run_indexer("first", "index") == ""
+    cluster.spawn("feed", "index", "first", "--database", tmp_path / "index")
+    add_entry("earlier")
+    assert "another indexer has database" in run_indexer("first", "index")
+    assert "belongs to the index database" in run_indexer("first", "second-index")
+    add_entry("later")
+    assert run_indexer("second", "second-index") == ""
+
+
 def test_index_refuses_the_database_of_another_cluster(
     shared_cluster: Cluster, cluster: Cluster, tmp_path: Path
 ) -> None:
