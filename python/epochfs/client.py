@@ -8,8 +8,9 @@ import sys
 import threading
 import weakref
 from collections.abc import Callable, Iterator
-from typing import IO, Any
+from typing import IO, Any, cast
 
+from ._binary_file import BinaryFile
 from ._exit_handler import (
     register_exit_handlers,
     run_after_global_destructors,
@@ -134,7 +135,7 @@ class Client(HandleOwner):
         flags = _FLAGS_BY_MODE.get(access_mode)
         if flags is None:
             raise ValueError(f"invalid mode: {mode!r}")
-        buffered_file: IO[bytes]
+        buffered_file: Any
         if "+" in mode:
             raw_file = self.open_raw(path, flags & ~os.O_ACCMODE | os.O_RDWR)
             buffered_file = io.BufferedRandom(raw_file, _BUFFER_SIZE)
@@ -142,11 +143,13 @@ class Client(HandleOwner):
             buffered_file = io.BufferedReader(self.open_raw(path, flags), _BUFFER_SIZE)
         else:
             buffered_file = io.BufferedWriter(self.open_raw(path, flags), _WRITE_ONLY_BUFFER_SIZE)
-        file: IO[Any] = buffered_file
-        if "b" not in mode:
+        file: Any
+        if "b" in mode:
+            file = BinaryFile(buffered_file)
+        else:
             file = TextFile(buffered_file, encoding, errors, newline, self._handle)
         self._open_files[id(file)] = file
-        return file
+        return cast(IO[Any], file)
 
     def open_raw(self, path: PathArgument, flags: int, mode: int = 0o644) -> RawFile:
         """Open an unbuffered file with the `flags` of `os.open`."""

@@ -2,6 +2,7 @@
 
 import bz2
 import gzip
+import importlib
 import io
 import itertools
 import lzma
@@ -200,3 +201,18 @@ def test_interrupt_ends_an_exit_that_waits_for_a_daemon_thread(cluster: Cluster)
         finally:
             process.kill()
             cluster.resume_nodes(*cluster.list_node_names("metadata"))
+
+
+def test_numpy_saves_and_loads_an_array(shared_cluster: Cluster) -> None:
+    numpy = importlib.import_module("numpy")
+    expected = numpy.arange(1000)
+    file_system = EpochFileSystem(
+        config_path=str(shared_cluster.config_path), skip_instance_cache=True
+    )
+    open_functions: list[Callable[..., Any]] = [file_system.open, file_system.client.open]
+    for open_file in open_functions:
+        with open_file("/array.npy", "wb") as file:
+            numpy.save(file, expected)
+        with open_file("/array.npy", "rb") as file:
+            assert numpy.array_equal(numpy.load(file), expected)
+        file_system.rm("/array.npy")

@@ -3,8 +3,10 @@
 import fcntl
 import os
 import re
+import shutil
 import signal
 import socket
+import stat
 import subprocess
 import tempfile
 from collections.abc import Iterator
@@ -16,6 +18,7 @@ from pathlib import Path
 import pytest
 
 from harness import Cluster, Mount, wait_until
+from harness.acl import ACCESS_ACL, DEFAULT_ACL, encode_user_acl
 from harness.program import REPOSITORY_DIRECTORY
 
 MIB = 1 << 20
@@ -186,6 +189,25 @@ def test_lock_on_another_mount_excludes_smb_clients(cluster: Cluster, tmp_path: 
             result = gateway.run_client(f"get file {tmp_path}/copy")
             assert b"NT_STATUS_FILE_LOCK_CONFLICT" in result.stdout + result.stderr
         assert gateway.run_client(f"get file {tmp_path}/copy").returncode == 0
+
+
+def test_new_entries_follow_the_default_acl_or_the_mode(cluster: Cluster) -> None:
+    with start_gateway(cluster) as gateway:
+        shared, plain = (gateway.mount / "incoming" / name for name in ("shared", "plain"))
+        acl = encode_user_acl([61001], 7)
+        for directory in (shared, plain):
+            directory.mkdir()
+            shutil.chown(directory, "nobody")
+            directory.chmod(0o755)
+        os.setxattr(shared, DEFAULT_ACL, acl)
+        for name in ("shared", "plain"):
+            commands = f"mkdir {name}/run; put - {name}/run/file"
+            assert gateway.run_client(commands, b"content").returncode == 0
+
+        assert os.getxattr(shared / "run", ACCESS_ACL) == acl
+        assert stat.S_IMODE((shared / "run" / "file").stat().st_mode) == 0o660
+        for path in (plain / "run", plain / "run" / "file"):
+            assert path.stat().st_mode & (stat.S_IWGRP | stat.S_IWOTH) == 0
 
 
 def test_two_gateways_see_each_others_changes_and_a_quota(cluster: Cluster, tmp_path: Path) -> None:
