@@ -68,6 +68,10 @@ Status ApplyOptions(MountArguments& arguments) {
       arguments.names_snapshots_by_time = true;
     } else if (name == "log-file") {
       arguments.log_path = value;
+    } else if (option == "remount") {
+      return MakeError(ErrorCode::kInvalidArgument,
+                       "remount: unmount and mount again to change an option of EpochFS; for a "
+                       "flag such as ro or noexec, run `mount -i -o remount,FLAG MOUNT_POINT`");
     } else if (std::ranges::count(kFstabOptions, name) == 0) {
       arguments.options.push_back(option);
     }

@@ -28,7 +28,8 @@ def judge_audit_traces(host: Host, key: str, directory: Path) -> None:
 
 
 def judge_and_delete(host: Host, history_directory: Path, mount_path: Path) -> None:
-    report = judge_history(history_directory, [])
+    may_fill_pool = host.options.scenario == "full-mark" or host.options.faults == "churn"
+    report = judge_history(history_directory, [], may_fill_pool=may_fill_pool)
     host.report.setdefault("histories", []).append(asdict(report))
     host.failures += report.violations
     if not report.violations:

@@ -124,8 +124,10 @@ void CheckNodes(const ClusterMap& map, const ServerMonitor& monitor, ProblemList
     } else if (node.is_full() || IsNearlyFull(used_bytes, capacity_bytes)) {
       problems.AddWarning(
           node.is_full() ? pb::HealthProblem::NODE_FULL : pb::HealthProblem::NODE_NEARLY_FULL,
-          fmt::format("storage node {} is {}full: {} of {}", name, node.is_full() ? "" : "nearly ",
-                      FormatSize(used_bytes), FormatSize(capacity_bytes)),
+          fmt::format("storage node {} is {}full: {} of {}; file data cannot use the part that is "
+                      "reserved for repair, metadata and compaction",
+                      name, node.is_full() ? "" : "nearly ", FormatSize(used_bytes),
+                      FormatSize(capacity_bytes)),
           fmt::format("check that no other data fills its disk; then delete files, or {}",
                       kAddStorageAdvice));
     }
@@ -194,11 +196,13 @@ void CheckGroups(const ClusterMap& map, bool is_coded, ProblemList& problems) {
       awaited_names.insert(node->name());
   });
   if (degraded_count > 0 && is_coded) {
-    problems.AddWarning(
-        pb::HealthProblem::GROUPS_DEGRADED,
-        fmt::format("{} coded groups lack a current member", degraded_count),
-        "wait with `epochfs status --wait`: repair is automatic while a further failure domain has "
-        "space, and starts at once after `epochfs node lost NAME`");
+    problems.AddWarning(pb::HealthProblem::GROUPS_DEGRADED,
+                        fmt::format("{} coded groups lack a current member", degraded_count),
+                        fmt::format("wait with `epochfs status --wait`: repair is automatic while "
+                                    "a further failure domain has "
+                                    "space, and starts at once after `epochfs node lost NAME`; if "
+                                    "fewer domains remain than a group has members, {}",
+                                    kAddStorageAdvice));
   } else if (degraded_count > 0) {
     problems.AddWarning(
         pb::HealthProblem::GROUPS_DEGRADED,

@@ -64,7 +64,10 @@ Task<bool> SnapshotAuditor::AuditShards() {
     });
   }
   UpdateTotals(shards);
-  co_return std::ranges::all_of(shards, [](const auto& response) { return response.has_value(); });
+  const bool is_complete =
+      std::ranges::all_of(shards, [](const auto& response) { return response.has_value(); });
+  has_totals_ |= is_complete;
+  co_return is_complete;
 }
 
 std::optional<pb::StoredSnapshot> SnapshotAuditor::FindDamagedSnapshot(

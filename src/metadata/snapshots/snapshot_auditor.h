@@ -17,6 +17,8 @@ class SnapshotAuditor {
   Task<bool> AuditShards();
   void AddProblems(pb::ShardReport& report) const;
 
+  // Whether any audit since the takeover has reached every shard.
+  bool has_totals() const { return has_totals_; }
   // As of the last audit.
   uint64_t GetRetainedBytes(uint64_t snapshot_id) const;
   uint64_t total_retained_bytes() const { return total_retained_bytes_; }
@@ -36,6 +38,7 @@ class SnapshotAuditor {
   absl::btree_map<uint64_t, uint64_t> retained_bytes_;  // By snapshot id.
   uint64_t total_retained_bytes_ = 0;
   bool has_unpurged_cut_ = false;
+  bool has_totals_ = false;
 };
 
 }  // namespace epochfs

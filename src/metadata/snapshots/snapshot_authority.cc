@@ -108,6 +108,10 @@ Task<Result<pb::ListSnapshotsResponse>> SnapshotAuthority::ListSnapshots(
 Task<Result<pb::SnapshotTotals>> SnapshotAuthority::GetTotals(
     CallContext& /*call*/, const pb::GetSnapshotTotalsRequest& /*request*/) {
   CO_RETURN_IF_ERROR(CheckIsAuthority());
+  if (!registry_.snapshots().empty() && !auditor_.has_totals() &&
+      !co_await auditor_.AuditShards()) {
+    co_return MakeError(ErrorCode::kUnavailable, "a shard has not reported its retained bytes");
+  }
   pb::SnapshotTotals totals;
   for (const auto& [snapshot_id, stored] : registry_.snapshots()) {
     if (!IsListed(stored.snapshot())) continue;

@@ -71,6 +71,12 @@ def test_writes_in_flight_at_the_full_mark_match_the_data(cluster: Cluster, tmp_
     assert summary["full_mark"]["in_flight_count"] > 0
 
 
+def test_checker_accepts_refused_writes_at_the_full_mark(cluster: Cluster, tmp_path: Path) -> None:
+    options = ("--clients", 2, "--count", 4, "--warmup", 0, "--seconds", 10)
+    summary = run_scenario(cluster, tmp_path / "full", "full-mark", *options)
+    assert summary["histories"][0]["operation_count"] > 0
+
+
 def test_checker_and_stopped_consumers_read_the_backlog(cluster: Cluster, tmp_path: Path) -> None:
     file_count = 20_000
     options = ("--clients", 4, "--count", file_count, "--warmup", 0, "--seconds", 0)

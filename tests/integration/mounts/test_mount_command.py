@@ -49,6 +49,15 @@ def test_mount_helper_detaches_and_applies_options(shared_cluster: Cluster, tmp_
         unmount.run()
 
 
+def test_remount_names_a_command_that_works(shared_cluster: Cluster) -> None:
+    mount = shared_cluster.mount()
+    message = shared_cluster.run("mount", mount.path, "-o", "remount,ro", check=False).stderr
+    command = message.split("`")[1].replace("FLAG", "ro").replace("MOUNT_POINT", str(mount.path))
+    subprocess.run(command.split(), check=True)
+    with pytest.raises(OSError, match=os.strerror(errno.EROFS)):
+        (mount / "file").touch()
+
+
 @pytest.mark.parametrize(
     "arguments, expected_text",
     [

@@ -3,6 +3,7 @@
 import errno
 import mmap
 import os
+import re
 import shutil
 import stat
 import subprocess
@@ -12,7 +13,8 @@ import pytest
 
 import epochfs
 from cluster_map.test_cluster_identity import MINIMAL_CLUSTER_OPTIONS
-from harness import Cluster, Mount, wait_until
+from harness import EPOCHFS, Cluster, Mount, wait_until
+from harness.program import REPOSITORY_DIRECTORY
 from harness.quota import assert_usage_matches_walk
 from harness.trees import ACL_USER_ID, MIB
 from metadata.test_fsck_repair import lose_added_shard
@@ -69,6 +71,25 @@ def test_copies_and_restores_share_their_data(cluster: Cluster) -> None:
     cluster.run("fsck")
     shutil.rmtree(second)
     wait_until(lambda: get_used_bytes(cluster) == 0, "the data pool is empty")
+
+
+def test_restore_of_the_manual_clones_a_sparse_file(
+    shared_cluster: Cluster, mount: Mount, source: Path
+) -> None:
+    manual = (REPOSITORY_DIRECTORY / "docs" / "snapshots.md").read_text()
+    (command,) = re.findall(r".*\.snapshots/before-cleanup/project.*", manual)
+    image = source.parent / "project" / "image"
+    image.parent.mkdir()
+    os.truncate(source.rename(image), 30 * MIB)
+    segments = list_segments(shared_cluster, mount, image)
+    shared_cluster.run("snapshot", "create", "before-cleanup")
+    shutil.rmtree(image.parent)
+
+    environment = os.environ | {"PATH": f"{EPOCHFS.parent}:{os.environ['PATH']}"}
+    subprocess.run(command.split(), cwd=source.parent, env=environment, check=True)
+
+    assert list_segments(shared_cluster, mount, image) == segments
+    shared_cluster.run("snapshot", "delete", "before-cleanup")
 
 
 def test_clone_outlives_the_shard_of_its_source(unstarted_cluster: Cluster) -> None:

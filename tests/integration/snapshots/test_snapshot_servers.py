@@ -42,6 +42,25 @@ def test_feed_status_and_fsck_show_a_snapshot(cluster: Cluster, tmp_path: Path) 
     assert {record["snapshot"] for record in records} == {'näme "1"'}
 
 
+def test_status_shows_no_wrong_total_after_a_failover(cluster: Cluster) -> None:
+    root = cluster.mount().path
+    (root / "removed").write_bytes(CONTENT)
+    cluster.run("snapshot", "create", "daily")
+    (root / "removed").unlink()
+    wait_until(
+        lambda: int(cluster.run_json("snapshot", "list")[0]["retained_bytes"]) == len(CONTENT),
+        "the snapshot retains the file",
+    )
+    cluster.restart_nodes(*cluster.list_node_names("metadata"))
+
+    def check_total() -> bool:
+        totals = cluster.get_status()["snapshots"]
+        assert totals is None or totals["retained_bytes"] == len(CONTENT)
+        return totals is not None
+
+    wait_until(check_total, "the status has the total")
+
+
 def test_earlier_snapshot_survives_a_rollback(unstarted_cluster: Cluster) -> None:
     cluster = unstarted_cluster
     cluster.start_all(*MINIMAL_CLUSTER_OPTIONS)
