@@ -110,7 +110,8 @@ uint32_t GetSetIdBits(uint32_t mode) {
 
 void ApplyAttributeChanges(const pb::Credentials& caller, const pb::AttributeChanges& changes,
                            int64_t time_ns, pb::Attributes& attributes) {
-  if (changes.has_uid() || changes.has_gid() || (HasContentChange(changes) && caller.uid() != 0)) {
+  if (changes.has_uid() || changes.has_gid() || changes.should_clear_set_id_bits() ||
+      (HasContentChange(changes) && caller.uid() != 0)) {
     attributes.set_mode(GetModeWithoutPrivileges(caller, attributes));
   }
   if (changes.has_uid()) attributes.set_uid(changes.uid());

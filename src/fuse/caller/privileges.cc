@@ -23,19 +23,24 @@ constexpr auto kRequiredCapabilities = std::to_array<std::pair<int, std::string_
 constexpr ino_t kInitialUserNamespaceInode = 0xEFFFFFFD;
 
 std::vector<std::string_view> ListMissingCapabilities() {
-  __user_cap_header_struct header{.version = _LINUX_CAPABILITY_VERSION_3};
-  std::array<__user_cap_data_struct, _LINUX_CAPABILITY_U32S_3> sets{};
   struct stat user_namespace{.st_ino = kInitialUserNamespaceInode};  // If the kernel has no others.
   stat("/proc/self/ns/user", &user_namespace);
-  if (user_namespace.st_ino == kInitialUserNamespaceInode) syscall(SYS_capget, &header, &sets);
   std::vector<std::string_view> names;
   for (const auto& [capability, name] : kRequiredCapabilities) {
-    if ((sets[0].effective & CAP_TO_MASK(capability)) == 0) names.push_back(name);
+    if (user_namespace.st_ino != kInitialUserNamespaceInode || !HasCapability(gettid(), capability))
+      names.push_back(name);
   }
   return names;
 }
 
 }  // namespace
+
+bool HasCapability(pid_t thread_id, int capability) {
+  __user_cap_header_struct header{.version = _LINUX_CAPABILITY_VERSION_3, .pid = thread_id};
+  std::array<__user_cap_data_struct, _LINUX_CAPABILITY_U32S_3> sets{};
+  return syscall(SYS_capget, &header, &sets) == 0 &&
+         (sets.at(CAP_TO_INDEX(capability)).effective & CAP_TO_MASK(capability)) != 0;
+}
 
 Status CheckWritePrivileges() {
   if (const auto names = ListMissingCapabilities(); !names.empty()) {

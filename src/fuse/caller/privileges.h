@@ -2,9 +2,14 @@
 // See journal/required-privileges.md.
 #pragma once
 
+#include <sys/types.h>
+
 #include "base/result.h"
 
 namespace epochfs::fuse {
+
+// Returns whether `capability` is in the thread's effective set. False after a failure.
+bool HasCapability(pid_t thread_id, int capability);
 
 // Fails, and says why, unless this process can inspect every caller in its PID namespace, open a
 // file by its node id, and mount without a helper program.

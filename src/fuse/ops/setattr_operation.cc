@@ -1,5 +1,9 @@
+#include <linux/capability.h>
+#include <sys/syscall.h>
+
 #include "fuse/cache/end_of_file_calls.h"
 #include "fuse/caller/path_calls.h"
+#include "fuse/caller/privileges.h"
 #include "fuse/names/restarted_change.h"
 #include "fuse/ops/operations.h"
 #include "protocol/acl.h"
@@ -8,35 +12,49 @@
 namespace epochfs::fuse {
 namespace {
 
-// Before fallocate and copy_file_range, the kernel clears the setuid and setgid bits with the
-// writer's credentials. It never forwards a chmod by a user who does not own the file.
-bool IsSetIdRemovalByWriter(const Request& request, InodeId inode,
-                            const pb::AttributeChanges& changes) {
-  const ReportedAttributes& reported_attributes = request.mount().reported_attributes;
-  if (!changes.has_mode() || changes.has_size() || changes.has_uid() || changes.has_gid() ||
-      !reported_attributes.HasSetIdBits(inode)) {
-    return false;
-  }
-  const std::optional<pb::Attributes> attributes = reported_attributes.Find(inode);
-  return attributes && request.caller().uid() != 0 && request.caller().uid() != attributes->uid() &&
-         changes.mode() == (attributes->mode() & ALLPERMS & ~GetSetIdBits(attributes->mode()));
+bool IsOwnerChange(const SystemCall& call) {
+#ifdef SYS_chown
+  if (call.number == SYS_chown || call.number == SYS_lchown) return true;
+#endif
+  return call.number == SYS_fchown || call.number == SYS_fchownat;
 }
 
-Task<Status> ClearSetIdBits(Client& client, InodeId inode) {
-  CO_ASSIGN_OR_RETURN(const pb::Attributes attributes, co_await client.GetAttributes(inode));
-  const uint32_t set_id_bits = GetSetIdBits(attributes.mode());
-  if (set_id_bits == 0) co_return {};
-  pb::AttributeChanges changes;
-  changes.set_mode(attributes.mode() & ALLPERMS & ~set_id_bits);
-  CO_RETURN_IF_ERROR(co_await client.SetAttributes(GetRootCredentials(), inode, changes));
-  co_return {};
+// The shard clears the set-ID bits with each change of the owner, and with a change of the content
+// by any user but root. Linux also clears them for root without CAP_FSETID, and for chown(-1, -1).
+// That call sends no change, and so does the kernel before fallocate and copy_file_range.
+Task<bool> ShouldClearSetIdBits(Request& request, InodeId inode,
+                                const pb::AttributeChanges& changes) {
+  if (changes.ByteSizeLong() == 0) {
+    const SystemCall call = co_await ReadSystemCallOrUnknown(request, InodeId{});
+    if (IsOwnerChange(call)) co_return true;
+    if (!call.has_number()) {
+      const auto attributes = request.mount().reported_attributes.Find(inode);
+      co_return attributes&& HasOwnerRights(request.caller(), *attributes);
+    }
+  } else if (!changes.has_size() || !request.mount().reported_attributes.HasSetIdBits(inode)) {
+    co_return false;
+  }
+  co_return request.caller().uid() == 0 && !HasCapability(request.thread_id(), CAP_FSETID);
+}
+
+// A shard before 0.3.1 needs an explicit mode, which can replace that of a concurrent chmod.
+Task<Result<pb::Attributes>> ClearRemainingSetIdBits(Request& request,
+                                                     const pb::AttributeChanges& changes,
+                                                     Result<pb::Attributes> attributes) {
+  if (!attributes || !changes.should_clear_set_id_bits() || GetSetIdBits(attributes->mode()) == 0)
+    co_return attributes;
+  pb::AttributeChanges mode_change;
+  mode_change.set_mode(attributes->mode() & ALLPERMS & ~GetSetIdBits(attributes->mode()));
+  co_return co_await request.client().SetAttributes(request.caller(), InodeId{attributes->inode()},
+                                                    mode_change);
 }
 
 // The request for O_TRUNC has no handle either, but the feed needs one to report the close. The
 // kernel has checked the write permission.
 Task<Result<pb::Attributes>> TruncateByPath(Request& request, InodeId inode,
                                             const pb::AttributeChanges& changes) {
-  if (const std::optional<FileHandle> file = request.mount().file_nodes.FindWritableHandle(inode)) {
+  const std::optional<FileHandle> file = request.mount().file_nodes.FindWritableHandle(inode);
+  if (file && (co_await ReadSystemCallOrUnknown(request, InodeId{})).number != SYS_truncate) {
     auto attributes =
         co_await request.client().SetAttributes(request.caller(), inode, changes, file);
     if (!HasErrorCode(attributes, ErrorCode::kBadDescriptor)) co_return attributes;
@@ -51,10 +69,11 @@ Task<Status> TruncateFile(Request& request, KernelNode node, const pb::Attribute
   CO_ASSIGN_OR_RETURN(PageCache::Guard change,
                       co_await page_cache.BeginTruncation(node.inode(), changes.size()));
   kernel_sizes.BeginTruncation(node);
-  const auto attributes = co_await (
+  auto attributes = co_await (
       file ? TruncateOpenFile({request, request.client(), kernel_sizes, *file, node}, changes)
            : TruncateByPath(request, node.inode(), changes));
   if (attributes) page_cache.watch().RecordTruncation(node.inode(), changes.size());
+  attributes = co_await ClearRemainingSetIdBits(request, changes, std::move(attributes));
   change.reset();  // The notifications below can block on a held read.
   request.SetAbandonmentHandler([] { return false; });  // The rest waits for no server.
   co_await kernel_sizes.EndTruncation(node);
@@ -73,7 +92,8 @@ Task<Result<pb::Attributes>> ChangeAttributes(Request& request, InodeId inode,
                                               const pb::AttributeChanges& changes) {
   MountState& mount = request.mount();
   auto result = co_await mount.client.SetAttributes(request.caller(), inode, changes);
-  if (!HasErrorCode(result, ErrorCode::kStale)) co_return result;
+  if (!HasErrorCode(result, ErrorCode::kStale))
+    co_return co_await ClearRemainingSetIdBits(request, changes, std::move(result));
   const SystemCall call = co_await ReadSystemCallOrUnknown(request, inode);
   if (!IsChangeByDescriptor(call)) {
     CO_RETURN_IF_ERROR(co_await CheckNameOfDeletedInode(request, mount.client, inode, call));
@@ -95,17 +115,11 @@ Task<Status> SetAttributes(Request& request, KernelNode node, struct stat* value
   MountState& mount = request.mount();
   request.RefreshCaller();
   mount.kernel_sizes.RecordLockAcquisition(node);
-  if (IsSetIdRemovalByWriter(request, node.inode(), changes)) {
-    CO_RETURN_IF_ERROR(co_await ClearSetIdBits(mount.client, node.inode()));
-    co_return co_await ReplyWithCurrentAttributes(request, node, /*seeking_file=*/std::nullopt);
-  }
-  if (changes.has_size()) {
-    // A mode here only removes set-ID bits. The shard does that too, without needing owner rights.
-    if (request.caller().uid() != 0) changes.clear_mode();
-    std::optional<FileHandle> file;
-    if (file_info != nullptr) file = FileHandle{file_info->fh};
-    co_return co_await TruncateFile(request, node, changes, file);
-  }
+  std::optional<FileHandle> file;
+  if (file_info != nullptr) file = FileHandle{file_info->fh};
+  changes.set_should_clear_set_id_bits(
+      co_await ShouldClearSetIdBits(request, node.inode(), changes));
+  if (changes.has_size()) co_return co_await TruncateFile(request, node, changes, file);
   CO_RETURN_IF_ERROR(co_await DirectoryMover::CheckNotFormerParent(request, node));
   if (changes.has_mtime_ns()) std::ignore = co_await mount.page_cache.WriteBackStores(node.inode());
   CO_ASSIGN_OR_RETURN(const pb::Attributes attributes,

@@ -1,6 +1,7 @@
 #include <linux/xattr.h>
 
 #include "fuse/ops/operations.h"
+#include "map/map_follower.h"
 #include "protocol/acl.h"
 #include "protocol/permissions.h"
 
@@ -47,9 +48,13 @@ Task<Status> ChangeXattr(Request& request, KernelNode node, std::string name,
   MountState& mount = request.mount();
   request.RefreshCaller();
   // The kernel removes the capabilities with the credentials of a caller who changes the content or
-  // the owner. It has checked any other removal.
-  const Credentials& caller =
-      !value && name == kFileCapabilitiesName ? GetRootCredentials() : request.caller();
+  // the owner. It has checked any other removal. A shard of 0.2.0 allows that only to root.
+  Credentials caller = request.caller();
+  if (!value && name == kFileCapabilitiesName) {
+    const bool has_level_2 =
+        mount.client.map_follower().map().feature_level() >= FeatureLevel::kLevel2;
+    caller = MakePrivilegedCredentials(has_level_2 ? caller.uid() : 0);
+  }
   CO_RETURN_IF_ERROR(co_await mount.client.SetXattr(caller, inode, name, value, flags));
   if (IsAclName(name)) mount.kernel_acls.InvalidateAcls(inode);
   co_return {};

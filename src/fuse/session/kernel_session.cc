@@ -38,7 +38,9 @@ void SetField(const iovec& body, size_t offset, uint32_t value) {
 
 void PatchInitReply(uint64_t extended_flags, const iovec& body) {
   auto* reply = static_cast<fuse_init_out*>(body.iov_base);
-  reply->flags |= FUSE_PARALLEL_DIROPS | FUSE_INIT_EXT;
+  // Without FUSE_HANDLE_KILLPRIV, the kernel would clear set-ID bits by sending a mode that another
+  // client may have replaced.
+  reply->flags |= FUSE_PARALLEL_DIROPS | FUSE_INIT_EXT | FUSE_HANDLE_KILLPRIV;
   reply->flags2 |= extended_flags >> 32;
   if ((extended_flags & kPassthrough) != 0) SetField(body, kMaxStackDepthOffset, 1);
   // For a buffer of max_write bytes that is not page-aligned. fs.fuse.max_pages_limit caps it.

@@ -176,6 +176,10 @@ Status CheckAttributeChanges(const pb::Credentials& caller, const pb::Attributes
   if (changes.has_uid() || changes.has_gid()) {
     RETURN_IF_ERROR(CheckOwnerChange(caller, attributes, changes));
   }
+  if (changes.should_clear_set_id_bits() &&
+      GetModeWithoutPrivileges(caller, attributes) != attributes.mode()) {
+    RETURN_IF_ERROR(CheckOwnerRights(caller, attributes));
+  }
   if (changes.has_mode()) {
     if (S_ISLNK(attributes.mode())) {
       return MakeError(ErrorCode::kUnsupported, "cannot change the mode of symbolic link inode={}",

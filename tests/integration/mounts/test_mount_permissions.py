@@ -6,13 +6,16 @@ import stat
 import struct
 import subprocess
 import sys
+import time
 from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
 
 from epochfs import Client
-from harness import Cluster
+from harness import Cluster, wait_until
+from harness.system_calls import libc
 
 Directories = tuple[Path, Path]
 USER_ID = 61001
@@ -209,3 +212,80 @@ def test_user_creates_a_whiteout_but_no_other_device(mounted_directories: Direct
     mounted_directories[0].chmod(0o777)
     assert succeeds_as_user("mknod whiteout c 0 0", mounted_directories[1])
     assert not succeeds_as_user("mknod null c 1 3", mounted_directories[1])
+
+
+SET_ID_REMOVALS: dict[str, Callable[[int], object]] = {
+    "chown": lambda descriptor: os.fchown(descriptor, -1, PROJECT_GROUP_ID),
+    "empty_chown": lambda descriptor: os.fchown(descriptor, -1, -1),
+    "fallocate": lambda descriptor: os.posix_fallocate(descriptor, 0, 1),
+    "copy": lambda descriptor: os.copy_file_range(descriptor, descriptor, 1, 0, 1),
+}
+
+
+@pytest.mark.parametrize("call_name", SET_ID_REMOVALS)
+def test_removal_of_set_id_bits_keeps_a_concurrent_chmod(
+    mounted_directories: Directories, call_name: str
+) -> None:
+    path, remote_path = (directory / "file" for directory in mounted_directories)
+    path.write_text("content")
+    with open(path, "r+b") as file, ThreadPoolExecutor(1) as executor:
+        if "chown" not in call_name:
+            executor.submit(libc.setfsuid, USER_ID).result()
+        remote_path.chmod(0o2777)
+        executor.submit(SET_ID_REMOVALS[call_name], file.fileno()).result()
+        assert stat.S_IMODE(remote_path.stat().st_mode) == 0o777
+        for index in range(100):
+            remote_path.chmod(0o2777)
+            path.stat()  # The kernel decides by its cached mode.
+            removal = executor.submit(SET_ID_REMOVALS[call_name], file.fileno())
+            time.sleep(index % 10 * 0.0001)
+            remote_path.chmod(0o600)
+            removal.result()
+            assert stat.S_IMODE(remote_path.stat().st_mode) == 0o600
+
+
+def test_only_the_owner_clears_set_id_bits_with_an_empty_chown(
+    mounted_directories: Directories,
+) -> None:
+    first, second = mounted_directories
+    (first / "file").touch()
+    (first / "file").chmod(0o4777)
+    command = """/usr/bin/python3 -c 'import os; os.chown("file", -1, -1)'"""
+    assert not succeeds_as_user(command, second)
+    assert stat.S_IMODE((first / "file").stat().st_mode) == 0o4777
+
+
+@pytest.mark.parametrize("command", ["truncate --size 1", "fallocate --length 100"])
+@pytest.mark.parametrize("capability, expected_mode", [("+fsetid", 0o4755), ("-fsetid", 0o755)])
+def test_root_keeps_set_id_bits_only_with_its_capability(
+    mounted_directories: Directories, command: str, capability: str, expected_mode: int
+) -> None:
+    path, remote_path = (directory / "file" for directory in mounted_directories)
+    remote_path.write_text("content")
+    remote_path.chmod(0o4755)
+    os.setxattr(remote_path, CAPABILITY_NAME, CAP_NET_RAW_VALUE)
+    subprocess.check_call(["setpriv", f"--bounding-set={capability}", *command.split(), str(path)])
+    assert stat.S_IMODE(remote_path.stat().st_mode) == expected_mode
+
+
+def test_feed_names_the_user_behind_each_side_effect(cluster: Cluster) -> None:
+    mount = cluster.mount()
+    with Client(cluster.config_path) as client:
+        for path in "/truncated", "/setuid", "/capability":
+            client.open_raw(path, os.O_WRONLY | os.O_CREAT).close()
+            client.chmod(path, 0o4777 if path == "/setuid" else 0o777)
+        client.setxattr("/capability", CAPABILITY_NAME, CAP_NET_RAW_VALUE)
+    cluster.run("feed", "register", "users")
+    with open(mount / "truncated", "r+b"):
+        script = """/usr/bin/python3 -c 'import os; os.truncate("truncated", 5)'"""
+        assert succeeds_as_user(script, mount.path)
+    assert succeeds_as_user("fallocate -l 5 setuid && truncate -s 5 capability", mount.path)
+
+    def read_all_records() -> list[dict[str, object]]:
+        records = cluster.read_feed("users", "--paths")
+        closed_paths = {record["path"] for record in records if "close_reason" in record}
+        return records if closed_paths >= {"/setuid", "/capability"} else []
+
+    records = wait_until(read_all_records, "the closes arrive")
+    assert {record["uid"] for record in records} == {USER_ID}
+    assert [record["type"] for record in records if record["path"] == "/truncated"] == ["setattr"]
