@@ -242,7 +242,8 @@ class PageCache::File final : public std::enable_shared_from_this<File> {
     lease_expiry = std::max(lease_expiry, cache.client_.GetLeaseExpiry(inode));
     const bool is_expired = lease_expiry <= now;
     if (!lease) lease = cache.leases_.AddLease(node, hidden_inode ? hidden_inode->node_id() : 0);
-    PageLeaseTable::Renew(lease, is_expired ? kPollInterval : lease_expiry - now, end_offset);
+    PageLeaseTable::Renew(lease, is_expired ? kPollInterval : lease_expiry - now, end_offset,
+                          !mappable_handles.empty());
     if (lease_timer.is_armed()) return;
     const TimePoint deadline =
         std::min(now + kPollInterval, is_expired ? TimePoint::max() : lease_expiry);

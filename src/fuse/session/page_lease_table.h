@@ -20,6 +20,7 @@ class PageLeaseTable {
     std::atomic<uint64_t> visible_node_id;
     std::atomic<uint64_t> hidden_node_id;  // Or 0.
     std::atomic<uint64_t> end_offset;      // Of all pages.
+    std::atomic<bool> is_writable;         // The hidden pages may be dirty.
   };
   using Lease = std::unique_ptr<Entry, std::function<void(Entry*)>>;
   // Nonblocking descriptors of /dev/fuse.
@@ -34,7 +35,7 @@ class PageLeaseTable {
 
   // Returns null if the table is full.
   Lease AddLease(KernelNode visible_node, uint64_t hidden_node_id);
-  static void Renew(const Lease& lease, Duration duration, uint64_t end_offset);
+  static void Renew(const Lease& lease, Duration duration, uint64_t end_offset, bool is_writable);
 
   // These two are for the watchdog, and async-signal-safe. The first starts a process for each file
   // whose lease has ended, and returns the time until the next one ends.
