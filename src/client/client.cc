@@ -316,6 +316,11 @@ Task<> Client::FlushClose(InodeId inode) {
       [=](ClientInstance& instance) { return instance.file_writer().FlushClose(inode); });
 }
 
+void Client::RecordInterruptedWriter(InodeId inode) {
+  if (supervisor_->IsInstanceUsable())
+    supervisor_->instance().file_writer().RecordInterruptedWriter(inode);
+}
+
 void Client::ReleaseLocks(FileHandle file) { supervisor_->ReleaseLocks(file); }
 
 Result<InodeId> Client::GetInodeId(FileHandle file) const {

@@ -152,6 +152,8 @@ class Client {
   Status Close(FileHandle file);
   // Waits until the feed has the record for the last Close of `inode`, or until the lease ends.
   Task<> FlushClose(InodeId inode);
+  // Makes Stop report `inode`, if it is still open, to the feed as evicted instead of closed.
+  void RecordInterruptedWriter(InodeId inode);
   // Queues the unlocks that Close would queue, and keeps the file open.
   void ReleaseLocks(FileHandle file);
   Result<InodeId> GetInodeId(FileHandle file) const;

@@ -5,11 +5,14 @@
 #include <sys/sysmacros.h>
 #include <unistd.h>
 
+#include <csignal>
 #include <filesystem>
 
+#include "fuse/caller/mount_table.h"
 #include "fuse/caller/privileges.h"
 #include "fuse/caller/process_mappings.h"
 #include "fuse/locks/remount_fence.h"
+#include "fuse/ops/interrupted_writers.h"
 #include "fuse/ops/operations.h"
 #include "fuse/ops/snapshot_operations.h"
 #include "fuse/session/connection_watchdog.h"
@@ -23,9 +26,9 @@ namespace {
 // Without FUSE_CAP_ASYNC_DIO, the parts of a split write run in sequence, so a short count is
 // exact. Without FUSE_CAP_ATOMIC_O_TRUNC, O_TRUNC changes the cached size under the inode lock.
 // A default ACL replaces the umask, so the shard applies that.
-constexpr unsigned kCapabilities = FUSE_CAP_ASYNC_READ | FUSE_CAP_AUTO_INVAL_DATA |
-                                   FUSE_CAP_POSIX_LOCKS | FUSE_CAP_FLOCK_LOCKS |
-                                   FUSE_CAP_POSIX_ACL | FUSE_CAP_DONT_MASK;
+constexpr unsigned kCapabilities =
+    FUSE_CAP_ASYNC_READ | FUSE_CAP_AUTO_INVAL_DATA | FUSE_CAP_POSIX_LOCKS | FUSE_CAP_FLOCK_LOCKS |
+    FUSE_CAP_POSIX_ACL | FUSE_CAP_DONT_MASK;
 
 bool IsReadOnly(const std::vector<std::string>& fuse_options) {
   bool is_read_only = false;
@@ -61,6 +64,9 @@ Task<Status> ServeMount(SystemRuntime& runtime, Client& client, MountOptions opt
                         Task<> stop_request) {
   // Debian's Abseil is a debug build, in which each lock also takes one process-wide spinlock.
   absl::SetMutexDeadlockDetectionMode(absl::OnDeadlockCycle::kIgnore);
+  // Another mount takes this process for a user of each mapping that it reads as a call's buffer,
+  // and sends it SIGBUS for a lost store. The kernel still enforces the SIGBUS of a fault.
+  std::signal(SIGBUS, SIG_IGN);
   fuse_lowlevel_ops operations{};
   fuse::BindNameOperations(operations);
   fuse::BindGetattrOperation(operations);
@@ -93,12 +99,16 @@ Task<Status> ServeMount(SystemRuntime& runtime, Client& client, MountOptions opt
   mount.are_clones_enabled = options.are_clones_enabled;
   mount.has_write_privileges = fuse::CheckWritePrivileges().has_value();
   // The kernel's root keeps its first node, so a lookup that finds it elsewhere gets another one.
-  CO_ASSIGN_OR_RETURN(
-      const fuse::KernelNode root,
-      mount.directory_nodes.AcquireNode(options.root_inode, {}, /*is_private=*/true));
+  const fuse::KernelNode root =
+      mount.directory_nodes.AcquireNode(options.root_inode, {}, /*is_private=*/true);
   mount.session.set_root(root);
   mount.reply_table.set_root(root);
   mount.directory_mover.set_root(root.inode());
+  // A second mount would be fenced by the locks of the one that it hides.
+  if (fuse::ReadMountType(options.mount_point) == "fuse.epochfs") {
+    co_return MakeError(ErrorCode::kBusy, "mount_point={} is already mounted; unmount it first",
+                        options.mount_point);
+  }
   const uint64_t flags = MountHiddenConnection(mount, features, IsReadOnly(fuse_options));
   CO_RETURN_IF_ERROR(mount.session.Mount(options.mount_point, fuse_options, operations,
                                          {.capabilities = kCapabilities, .extended_flags = flags}));
@@ -152,6 +162,7 @@ Task<Status> ServeMount(SystemRuntime& runtime, Client& client, MountOptions opt
   };
   const auto status = co_await RunUntil(mount.session.ServeRequests(), wait_until_stopped());
   co_await stop_notifications();
+  co_await fuse::RecordInterruptedWriters(mount);
   co_return status.value_or(Status());
 }
 

@@ -428,10 +428,10 @@ Task<> FileWriter::ReportFileClose(InodeId inode_id) {
 
 Task<> FileWriter::CloseAllStreams() {
   for (const InodeId inode_id : std::exchange(unclosed_files_, {})) {
-    closing_streams_.Spawn(ReportFileClose(inode_id));
+    if (!interrupted_files_.contains(inode_id)) closing_streams_.Spawn(ReportFileClose(inode_id));
   }
   for (const auto& [inode_id, stream] : streams_) {
-    stream->MarkFileClosed();
+    if (!interrupted_files_.contains(inode_id)) stream->MarkFileClosed();
     CloseStream(inode_id);
   }
   co_await closing_streams_.Join();

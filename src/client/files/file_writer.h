@@ -66,6 +66,8 @@ class FileWriter {
   // These two make the last close report a truncation, or a creation without a stream, to the feed.
   void RecordChange(const CachedInode& inode);
   void RecordUnclosedFile(InodeId inode_id) { unclosed_files_.insert(inode_id); }
+  // CloseAllStreams then leaves the report of the file to its shard, as after an eviction.
+  void RecordInterruptedWriter(InodeId inode_id) { interrupted_files_.insert(inode_id); }
   Task<> CloseAllStreams();
   void HandleRevocation(const pb::Revocation& revocation);
   bool HasStream(ShardId shard_id) const;
@@ -105,8 +107,9 @@ class FileWriter {
   InodeCache& cache_;
   absl::btree_map<InodeId, std::shared_ptr<FileStream>> streams_;
   absl::btree_set<InodeId> unclosed_files_;  // Open for writing, and their stream is closed.
-  PendingOperations close_reports_;          // The CloseFile requests. The keys are inode ids.
-  PendingOperations lazy_writes_;            // Each prevents a new page grant on its inode.
+  absl::btree_set<InodeId> interrupted_files_;
+  PendingOperations close_reports_;  // The CloseFile requests. The keys are inode ids.
+  PendingOperations lazy_writes_;    // Each prevents a new page grant on its inode.
   TaskScope closing_streams_;
 };
 

@@ -4,12 +4,14 @@
 #include <fmt/format.h>
 #include <mntent.h>
 #include <poll.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include <array>
 #include <climits>
 #include <mutex>
 #include <set>
+#include <sstream>
 
 #include "base/file_descriptor.h"
 #include "fuse/caller/descriptor_limit.h"
@@ -63,6 +65,22 @@ std::string FindMountPoint(pid_t thread_id, std::string_view path) {
   pollfd change{.fd = table.file.get(), .events = POLLPRI};
   if (poll(&change, 1, /*timeout=*/0) != 0) table.mount_points = ReadMountPoints(getpid());
   return FindLongestPrefix(table.mount_points, path);
+}
+
+std::string ReadMountType(const std::string& path) {
+  struct statx root{};
+  if (statx(AT_FDCWD, path.c_str(), AT_STATX_DONT_SYNC, STATX_MNT_ID, &root) != 0 ||
+      (root.stx_attributes & STATX_ATTR_MOUNT_ROOT) == 0) {
+    return "";
+  }
+  // Each line is "ID ... - TYPE SOURCE OPTIONS", and a space within a field is escaped.
+  std::istringstream lines(ReadProcFile("/proc/self/mountinfo").value_or(""));
+  std::string type;
+  for (std::string line; std::getline(lines, line);) {
+    if (line.starts_with(fmt::format("{} ", root.stx_mnt_id)))
+      std::istringstream(line.substr(line.find(" - ") + 3)) >> type;
+  }
+  return type;
 }
 
 }  // namespace epochfs::fuse

@@ -1,5 +1,6 @@
 #include "fuse/names/directory_mover.h"
 
+#include <absl/container/flat_hash_set.h>
 #include <fcntl.h>
 #include <unistd.h>
 
@@ -87,6 +88,7 @@ Task<Status> DirectoryMover::CheckNotFormerParent(CallingThread& request, Kernel
 Task<Status> DirectoryMover::CheckRenameAncestors(CallingThread& request,
                                                   DirectoryNodes::Location source,
                                                   DirectoryNodes::Location target) {
+  if (source.first == target.first) co_return {};
   std::vector<KernelNode> path;
   if (const auto node = nodes_.FindNode(source)) path = nodes_.ListNodesBelow(*node, target.first);
   if (const auto node = nodes_.FindNode(target); node && path.empty())
@@ -179,12 +181,13 @@ Task<Result<bool>> DirectoryMover::AttemptMove(std::shared_ptr<Move> move) {
 
 Task<Result<std::vector<std::string>>> DirectoryMover::FindPath(InodeId directory) {
   std::vector ancestors{directory};
+  absl::flat_hash_set<InodeId> visited_ancestors{directory};
   while (ancestors.back() != root_) {
     if (ancestors.back() == kRootInodeId) co_return {};
     CO_ASSIGN_OR_RETURN(
         const auto attributes,
         co_await client_.GetAttributes(ancestors.back(), Freshness::kDirectoryPermissions));
-    if (std::ranges::count(ancestors, InodeId{attributes.parent()}) > 0)
+    if (!visited_ancestors.insert(InodeId{attributes.parent()}).second)
       co_return MakeError(ErrorCode::kNotFound, "an ancestor of directory={} has moved", directory);
     ancestors.push_back(InodeId{attributes.parent()});
   }

@@ -1,29 +1,41 @@
 #include "fuse/names/directory_nodes.h"
 
+#include <absl/container/flat_hash_set.h>
+
 #include <algorithm>
 
 #include "fuse/cache/reply_table.h"
 
 namespace epochfs::fuse {
 
-Result<KernelNode> DirectoryNodes::AcquireNode(InodeId directory, const Location& location,
-                                               bool is_private) {
+KernelNode DirectoryNodes::AcquireNode(InodeId directory, const Location& location,
+                                       bool is_private) {
   auto& nodes = directories_[directory];
   for (Node& node : nodes) {
     if (!is_private && node.location == location && IsIndexed(node)) {
       ++node.lookup_count;
-      return KernelNode(node.id);
+      node.lookup_sequence = ++lookup_sequence_;
+      return node.id;
     }
   }
   // `nodes` is ordered by id, so the first gap is an unused alias index.
   uint64_t index = 0;
   while (index < nodes.size() && nodes[index].id == KernelNode(directory, index).id) ++index;
   if (index == KernelNode::kAliasCount) {
-    return MakeError(ErrorCode::kIo, "directory={} is in use at {} former locations", directory,
-                     index);
+    // The oldest node is none that a rename in progress has found. The mount's root cannot move.
+    Node& oldest = *std::ranges::min_element(nodes, {}, [](const Node& node) {
+      return std::pair(node.location.first == 0, node.lookup_sequence);
+    });
+    ++oldest.lookup_count;
+    oldest.lookup_sequence = ++lookup_sequence_;
+    MoveNode(oldest.id, location, is_private);
+    return oldest.id;
   }
   const KernelNode node(directory, index);
-  nodes.insert(nodes.begin() + index, {.id = node.id, .location = location, .lookup_count = 1});
+  nodes.insert(nodes.begin() + index, {.id = node.id,
+                                       .location = location,
+                                       .lookup_count = 1,
+                                       .lookup_sequence = ++lookup_sequence_});
   if (!is_private) SetNodeAt(location, node.id);
   return node;
 }
@@ -71,9 +83,10 @@ std::optional<KernelNode> DirectoryNodes::FindOutdatedParent(KernelNode node,
 
 std::vector<KernelNode> DirectoryNodes::ListNodesBelow(KernelNode ancestor, KernelNode node) const {
   std::vector<KernelNode> nodes;
+  absl::flat_hash_set<uint64_t> visited_ids;
   while (node.id != ancestor.id) {
     const std::optional<KernelNode> parent = FindOutdatedParent(node, /*parent=*/InodeId{});
-    if (!parent || std::ranges::count(nodes, node.id, &KernelNode::id) > 0) return {};
+    if (!parent || !visited_ids.insert(node.id).second) return {};
     nodes.push_back(std::exchange(node, *parent));
   }
   return nodes;

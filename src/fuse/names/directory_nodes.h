@@ -32,9 +32,10 @@ class DirectoryNodes {
   // `table`, which may be null, loses the rows that a change outdates, and adds its lookups.
   explicit DirectoryNodes(ReplyTable* table = nullptr) : table_(table) {}
 
-  // Returns the node for an entry reply, and counts that lookup. Fails if the kernel still uses
-  // KernelNode::kAliasCount other nodes of `directory`. No other lookup gets a private node.
-  Result<KernelNode> AcquireNode(InodeId directory, const Location& location, bool is_private);
+  // Returns the node for an entry reply, and counts that lookup. No other lookup gets a private
+  // node. If the kernel still uses KernelNode::kAliasCount other nodes of `directory`, this returns
+  // the least recently found one, whose entry the kernel then moves.
+  KernelNode AcquireNode(InodeId directory, const Location& location, bool is_private);
   // Counts another lookup of a node that has one.
   void AddLookup(KernelNode node);
   // Returns whether `node` was a directory node and has no lookup left.
@@ -72,6 +73,7 @@ class DirectoryNodes {
     uint64_t id = 0;
     Location location;
     uint64_t lookup_count = 0;
+    uint64_t lookup_sequence = 0;  // Of the last AcquireNode that returned it.
     std::shared_ptr<ReportedPermissions> permissions = std::make_shared<ReportedPermissions>();
   };
 
@@ -84,6 +86,7 @@ class DirectoryNodes {
   void SetNodeAt(const Location& location, uint64_t node_id);
 
   ReplyTable* table_;
+  uint64_t lookup_sequence_ = 0;
   absl::flat_hash_map<InodeId, absl::InlinedVector<Node, 1>> directories_;
   absl::btree_map<Location, uint64_t> node_ids_by_location_;
 };

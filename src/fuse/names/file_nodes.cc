@@ -68,6 +68,16 @@ std::optional<FileHandle> FileNodes::FindWritableHandle(InodeId inode) const {
   return std::nullopt;
 }
 
+std::vector<std::pair<InodeId, FileHandle>> FileNodes::ListWritableHandles() const {
+  std::vector<std::pair<InodeId, FileHandle>> handles;
+  for (const auto& [inode, state] : open_nodes_) {
+    for (const auto& [handle, open_flags] : state.handles) {
+      if ((open_flags & O_ACCMODE) != O_RDONLY) handles.emplace_back(inode, handle);
+    }
+  }
+  return handles;
+}
+
 bool FileNodes::HasEvictedWritableMapping(KernelNode node) const {
   const auto entry = evicted_nodes_.find(node.id);
   return entry != evicted_nodes_.end() &&

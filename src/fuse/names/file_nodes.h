@@ -33,6 +33,7 @@ class FileNodes {
   // Returns the nodes that were open.
   std::vector<KernelNode> RecordEviction();
   std::optional<FileHandle> FindWritableHandle(InodeId inode) const;
+  std::vector<std::pair<InodeId, FileHandle>> ListWritableHandles() const;
 
  private:
   using OpenFlagsByHandle = absl::flat_hash_map<FileHandle, int>;

@@ -23,6 +23,7 @@ void RecordClose(MountState& mount, KernelNode node, FileHandle file, int flags)
   mount.kernel_sizes.RecordClose(node, file, flags);
   mount.file_nodes.RecordClose(node, file);
   mount.kernel_sizes.SetEvicted(node, !mount.file_nodes.CheckNotEvicted(node));
+  mount.flushed_files.erase(file);
   mount.io_uring_tracker.RecordClose(file);
   mount.split_reads.RecordClose(file);
   mount.split_writes.RecordClose(file);

@@ -132,6 +132,7 @@ Task<Status> FlushFile(Request& request, fuse_ino_t /*inode*/, fuse_file_info* f
   const FileHandle file{file_info->fh};
   const uint64_t kernel_id = file_info->lock_owner;
   MountState& mount = request.mount();
+  mount.flushed_files.insert(file);
   request.AllowThreadedReply();
   // A killed caller's unlock is queued before its exit, and waits in the client for the writeback.
   PendingOperations::Guard writeback;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 
 #include <filesystem>
 
@@ -92,6 +93,8 @@ struct MountState {
   FileNodes file_nodes;
   SnapshotNodes snapshot_nodes;
   LockOwners lock_owners;
+  absl::flat_hash_set<FileHandle>
+      flushed_files;  // Open, and without a write since their last flush.
   // They remove outdated entries, so that the kernel forgets their nodes.
   BlockingCalls entry_invalidations{runtime, /*max_thread_count=*/2};
   RenameBarrier rename_barrier{callers, [this] { return session.HasQueuedRequests(); },

@@ -16,7 +16,7 @@ Status ReplyWithDirectory(Request& request, KernelNode parent, const std::string
   const DirectoryNodes::Location location(parent.id, name);
   const bool is_private = request.thread().IsRestartedRemoval(name);
   const bool is_known = !is_private && nodes.HasNodeAt(location, directory);
-  ASSIGN_OR_RETURN(const KernelNode node, nodes.AcquireNode(directory, location, is_private));
+  const KernelNode node = nodes.AcquireNode(directory, location, is_private);
   fuse_entry_param entry{.ino = node.id, .attr = RecordAttributes(request, node, attributes)};
   if (nodes.HasSeveralNodes(directory)) {
     // The kernel forgets the old nodes that no process uses, which frees their alias indexes.

@@ -63,6 +63,7 @@ Task<Status> WriteFile(Request& request, KernelNode node, const char* buffer, si
   if (file_info->writepage != 0)
     co_return MakeError(ErrorCode::kIo, "a read-only mount was remounted with rw, and mapped");
   request.mount().kernel_sizes.RecordLockAcquisition(node);
+  request.mount().flushed_files.erase(file);
   // The second attempt has a copy. One in a file must be repeated until a page grant has ended.
   for (bool may_be_lazy = true;; may_be_lazy = false) {
     const Status status =
@@ -112,6 +113,7 @@ Task<Status> CopyFileRange(Request& request, KernelNode source_node, uint64_t so
   const FilePosition source{FileHandle{source_info->fh}, source_offset};
   const FilePosition target{FileHandle{target_info->fh}, target_offset};
   request.mount().kernel_sizes.RecordLockAcquisition(target_node);
+  request.mount().flushed_files.erase(target.file);
   CO_RETURN_IF_ERROR(request.client().GetInodeId(target.file));
   CO_RETURN_IF_ERROR(co_await request.mount().page_cache.WriteBackStores(source_node.inode(),
                                                                          source_offset, size));

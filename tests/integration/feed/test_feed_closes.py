@@ -3,6 +3,7 @@
 import itertools
 import mmap
 import os
+import socket
 import subprocess
 import sys
 import time
@@ -17,6 +18,8 @@ from epochfs import Client
 from harness import Cluster, wait_until
 from harness.kernel import KERNEL_VERSION, requires_shared_mappings
 from harness.program import REPOSITORY_DIRECTORY
+from harness.system_calls import libc
+from locks.test_locks_across_mounts import end_mount
 from mounts.test_mount_eviction import start_mapper
 
 FILE_COUNT = 20
@@ -191,3 +194,45 @@ def test_write_records_name_each_user_of_a_mapped_file(
             mount.kill()
     wait_until(lambda: any(size == 3 for _, _, size in list_closes(cluster)), "the close arrives")
     assert list_users() == [1002, 0, 1003]
+
+
+@pytest.mark.parametrize("method", ["sigterm", "force"])
+def test_end_of_a_mount_reports_its_open_files_as_evicted(cluster: Cluster, method: str) -> None:
+    cluster.run("feed", "register", "closes")
+    mount = cluster.mount()
+    flags = os.O_WRONLY | os.O_CREAT
+    descriptors = {name: os.open(mount / name, flags) for name in ("empty", "flushed", "written")}
+    try:
+        os.write(descriptors["flushed"], b"x")
+        for name in "flushed", "written":
+            os.close(os.dup(descriptors[name]))
+        os.write(descriptors["written"], b"x")
+        (mount / "closed").write_bytes(b"x")
+        end_mount(mount, method)
+    finally:
+        for descriptor in descriptors.values():
+            libc.close(descriptor)  # It fails with ENOTCONN.
+    wait_until(lambda: len(list_closes(cluster)) >= 4, "the closes arrive")
+    assert sorted(list_closes(cluster)) == [
+        ("/closed", "closed", 1),
+        ("/empty", "evicted", 0),
+        ("/flushed", "evicted", 1),
+        ("/written", "evicted", 1),
+    ]
+
+
+def test_unmount_directly_after_a_close_reports_that_close(cluster: Cluster) -> None:
+    """The unmount discards the release, which the stopped mount has not read."""
+    cluster.run("feed", "register", "closes")
+    mount = cluster.mount()
+    sender, receiver = socket.socketpair()
+    with sender, receiver:  # A descriptor in a socket is released without a flush.
+        with open(mount / "file", "wb", buffering=0) as file:
+            file.write(b"x")
+            socket.send_fds(sender, [b"."], [file.fileno()])
+        mount.pause()
+    try:
+        subprocess.run(["umount", "--no-canonicalize", "--lazy", mount.path], check=True)
+    finally:
+        mount.resume()
+    assert wait_until(lambda: list_closes(cluster), "the close arrives") == [("/file", "closed", 1)]

@@ -15,7 +15,7 @@ from harness.system_calls import libc
 from harness.waiting import DEFAULT_TIMEOUT_S
 from mappings.test_mount_mapping_failures import has_blocked_thread
 from mounts.test_mount_delayed_threads import pause_servers
-from mounts.test_mount_eviction import start_mapper
+from mounts.test_mount_eviction import WAIT_FOR_SIGNAL, evict_mount, start_mapper
 from mounts.test_mount_open_files import read_with_sendfile
 
 pytestmark = requires_shared_mappings
@@ -76,3 +76,41 @@ def test_unanswered_writeback_keeps_no_page_of_a_killed_mount(cluster: Cluster) 
             end_mount(mount, signal.SIGKILL)
         assert not sync.result()
         assert not run_reader(f"mapping[{OFFSET}]")
+
+
+def count_watchdog_processes(watchdog_id: int) -> int:
+    """The watchdog leads a session, in which its descendants stay."""
+    return len(subprocess.check_output(["pgrep", "--session", str(watchdog_id)]).split())
+
+
+def test_stopped_mount_takes_few_processes_for_its_dirty_files(cluster: Cluster) -> None:
+    file_count = 8
+    mount, remote_mount = cluster.mount(), cluster.mount()
+    watchdog_id = int(subprocess.check_output(["pgrep", "-P", str(mount.process.pid)]))
+    with ExitStack() as stack:
+        runners = []
+        for index in range(file_count):
+            (mount / str(index)).write_bytes(bytes(OFFSET))
+            runners.append(stack.enter_context(start_mapper(mount / str(index), 0)))
+            assert runners[-1]("import signal; signal.signal(signal.SIGBUS, signal.SIG_IGN)")
+            assert runners[-1]("mapping = mmap.mmap(descriptor, 0); mapping[:]")
+        mount.pause()
+        stack.callback(mount.resume)
+        for run_statement in runners:
+            assert run_statement("mapping[:] = bytes(len(mapping))")
+        (remote_mount / "0").read_bytes()  # Waits for the eviction, 2 s after the lease's end.
+        wait_until(lambda: count_watchdog_processes(watchdog_id) > file_count, "the drops block")
+        assert count_watchdog_processes(watchdog_id) < 3 * file_count + 40
+
+
+def test_lost_store_does_not_end_a_mount_that_read_the_mapping(cluster: Cluster) -> None:
+    """The second mount loads the pages as the buffer of a large write."""
+    first, second = cluster.mount(), cluster.mount()
+    (first / "file").write_bytes(bytes(4 * OFFSET))
+    with start_mapper(first / "file", -signal.SIGBUS) as run_statement:
+        assert run_statement("mapping = mmap.mmap(descriptor, 0)")
+        assert run_statement("mapping.madvise(mmap.MADV_RANDOM)")
+        assert run_statement(f"open({str(second / 'copy')!r}, 'wb', 0).write(mapping)")
+        evict_mount(cluster, first, lambda: run_statement("mapping[0] = 1"))
+        assert not run_statement(WAIT_FOR_SIGNAL)
+    assert (second / "copy").read_bytes() == bytes(4 * OFFSET)

@@ -3,6 +3,7 @@
 import errno
 import itertools
 import os
+import resource
 import subprocess
 import sys
 import threading
@@ -274,3 +275,22 @@ def test_lookups_do_not_detach_a_directory_before_its_rename_returns(
         for index in range(500):
             paths[index % 2].rename(paths[1 - index % 2])
         assert [process.poll() for process in processes] == [None, None, None]
+
+
+def test_directory_stays_accessible_with_a_descriptor_from_each_of_many_renames(
+    mounted_directories: tuple[Path, Path]
+) -> None:
+    """A directory has at most 2,047 nodes."""
+    first, second = mounted_directories
+    (first / "0").mkdir()
+    with ExitStack() as stack:
+        limits = resource.getrlimit(resource.RLIMIT_NOFILE)
+        stack.callback(resource.setrlimit, resource.RLIMIT_NOFILE, limits)
+        resource.setrlimit(resource.RLIMIT_NOFILE, (limits[1], limits[1]))
+        for index in range(2060):
+            name = str((index + 1) % 2)
+            (first / str(index % 2)).rename(first / name)
+            stack.callback(os.close, os.open(second / name, os.O_PATH))
+        (second / "0/file").touch()
+        (second / "0").rename(second / "last")
+        assert os.listdir(first / "last") == ["file"]

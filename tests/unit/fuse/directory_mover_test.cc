@@ -23,7 +23,7 @@ class DirectoryMoverTest : public CallerTest {
 
   KernelNode AddDirectory(KernelNode parent, const std::filesystem::path& path) {
     const InodeId inode = simulator_.Run(MakeDirectory(other_, path)).value();
-    return nodes_.AcquireNode(inode, {parent.id, path.filename()}, /*is_private=*/false).value();
+    return nodes_.AcquireNode(inode, {parent.id, path.filename()}, /*is_private=*/false);
   }
   void SetPathCall(const std::string& path) {
     GetThread(kCaller).call = {.number = SYS_openat, .arguments = {0, StorePath(path)}};
@@ -54,7 +54,7 @@ class DirectoryMoverTest : public CallerTest {
   Client& client_ = cluster_.AddClient();
   Client& other_ = cluster_.AddClient();
   DirectoryNodes nodes_;
-  const KernelNode root_ = nodes_.AcquireNode(kRootInodeId, {}, /*is_private=*/true).value();
+  const KernelNode root_ = nodes_.AcquireNode(kRootInodeId, {}, /*is_private=*/true);
   const KernelNode old_ = AddDirectory(root_, "/old");
   const KernelNode new_ = AddDirectory(root_, "/new");
   const KernelNode work_ = AddDirectory(old_, "/old/work");
@@ -94,8 +94,8 @@ TEST_F(DirectoryMoverTest, PathWithoutAParentEntryMayReachTheFormerParent) {
 }
 
 TEST_F(DirectoryMoverTest, AnotherNodeAtTheNewNameStaysAttached) {
-  ASSERT_OK_AND_ASSIGN(const KernelNode other_node,
-                       nodes_.AcquireNode(work_.inode(), {new_.id, "moved"}, /*is_private=*/false));
+  const KernelNode other_node =
+      nodes_.AcquireNode(work_.inode(), {new_.id, "moved"}, /*is_private=*/false);
   EXPECT_OK(WalkToFormerParent());
   EXPECT_TRUE(IsMoved());
   EXPECT_EQ(nodes_.FindNode({new_.id, "moved"}).value_or(0).id, other_node.id);
