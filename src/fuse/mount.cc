@@ -26,9 +26,9 @@ namespace {
 // Without FUSE_CAP_ASYNC_DIO, the parts of a split write run in sequence, so a short count is
 // exact. Without FUSE_CAP_ATOMIC_O_TRUNC, O_TRUNC changes the cached size under the inode lock.
 // A default ACL replaces the umask, so the shard applies that.
-constexpr unsigned kCapabilities =
-    FUSE_CAP_ASYNC_READ | FUSE_CAP_AUTO_INVAL_DATA | FUSE_CAP_POSIX_LOCKS | FUSE_CAP_FLOCK_LOCKS |
-    FUSE_CAP_POSIX_ACL | FUSE_CAP_DONT_MASK;
+constexpr unsigned kCapabilities = FUSE_CAP_ASYNC_READ | FUSE_CAP_AUTO_INVAL_DATA |
+                                   FUSE_CAP_POSIX_LOCKS | FUSE_CAP_FLOCK_LOCKS |
+                                   FUSE_CAP_POSIX_ACL | FUSE_CAP_DONT_MASK;
 
 bool IsReadOnly(const std::vector<std::string>& fuse_options) {
   bool is_read_only = false;

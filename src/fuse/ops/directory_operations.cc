@@ -1,5 +1,5 @@
 #include "client/snapshots/node_queries.h"
-#include "fuse/ops/listing_page.h"
+#include "fuse/ops/listing_budget.h"
 #include "fuse/ops/operations.h"
 #include "protocol/permissions.h"
 
@@ -7,9 +7,11 @@ namespace epochfs::fuse {
 
 // An open directory.
 struct DirectoryStream {
-  ListingPage page;
+  DirectoryStream(ListingBudget& budget, InodeId directory) : page(budget), directory(directory) {}
+
+  ListingBudget::Page page;
   uint64_t last_returned_cookie = 0;
-  InodeId directory{};
+  InodeId directory;
   // Set if the thread that opened the stream looks up entries between two reads, as `ls -l` does.
   // Prefetching costs two grants per entry, so a listing of names alone must not do it.
   bool should_prefetch = false;
@@ -25,8 +27,7 @@ Task<Status> OpenDirectory(Request& request, KernelNode node, fuse_file_info* /*
   fuse_file_info file_info{};
   file_info.fh = kDirectoryHandleBit | ++mount.last_directory_handle;
   if (request.Reply(fuse_reply_open, &file_info)) {
-    const auto stream =
-        std::make_shared<DirectoryStream>(DirectoryStream{.directory = node.inode()});
+    const auto stream = std::make_shared<DirectoryStream>(mount.listing_budget, node.inode());
     mount.directory_streams.emplace(file_info.fh, stream);
     if (!node.is_snapshot()) mount.open_directories.emplace(file_info.fh, node);
     request.thread().directory_stream = stream;
@@ -90,6 +91,8 @@ Task<Status> ReadDirectory(Request& request, KernelNode node, size_t buffer_size
     stream->last_returned_cookie = entry.cookie;
   }
   request.Reply(fuse_reply_buf, buffer.data(), used_size);
+  request.mount().listing_budget.RecordRead(stream->page,
+                                            used_size > 0 ? stream->last_returned_cookie : cookie);
   co_return {};
 }
 

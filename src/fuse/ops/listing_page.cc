@@ -39,6 +39,7 @@ uint64_t ListingPage::Replace(uint64_t offset, DirectoryPage page) {
   // Otherwise `offset` may lie among equal cookies, and the kernel has some of the new entries.
   const bool are_all_unread = std::exchange(is_discarded_, false) || IsLastOffset(offset);
   page_ = std::move(page);
+  UpdateMemorySize();
   begin_offset_ = offset;
   if (!page_.entries.empty()) last_cookie_ = page_.entries.back().cookie;
   const std::span names = std::span(page_.entries).last(GetEntriesAfter(kDotDotOffset).size());
@@ -55,7 +56,32 @@ std::span<const DirectoryPage::Entry> ListingPage::GetEntriesAfter(uint64_t offs
 void ListingPage::Discard() {
   if (has_equal_cookies_) return;
   page_ = {};
+  memory_size_ = 0;
   is_discarded_ = true;
+}
+
+void ListingPage::Shorten(uint64_t offset, size_t entry_count) {
+  const std::span entries = GetEntriesAfter(offset);
+  if (has_equal_cookies_ || entries.size() <= entry_count) return;
+  const std::span kept_entries = entries.first(entry_count);
+  page_.entries = std::vector(kept_entries.begin(), kept_entries.end());
+  page_.is_end = false;
+  begin_offset_ = std::max(begin_offset_, offset);
+  last_cookie_ = page_.entries.back().cookie;
+  UpdateMemorySize();
+}
+
+void ListingPage::Evict() {
+  if (has_equal_cookies_) {
+    *this = {};
+  } else {
+    Discard();
+  }
+}
+
+void ListingPage::UpdateMemorySize() {
+  memory_size_ = page_.entries.capacity() * sizeof(DirectoryPage::Entry);
+  for (const DirectoryPage::Entry& entry : page_.entries) memory_size_ += entry.name.capacity();
 }
 
 }  // namespace epochfs::fuse

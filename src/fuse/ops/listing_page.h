@@ -28,11 +28,18 @@ class ListingPage {
   std::span<const DirectoryPage::Entry> GetEntriesAfter(uint64_t offset) const;
   // Makes the next read fetch its entries, unless that could move their offsets.
   void Discard();
+  // Keeps only the `entry_count` entries after `offset`, unless that could move their offsets.
+  void Shorten(uint64_t offset, size_t entry_count);
+  // Frees all entries. After equal cookies, the next read resumes as another open directory would.
+  void Evict();
+  size_t memory_size() const { return memory_size_; }
 
  private:
   bool IsLastOffset(uint64_t offset) const;
+  void UpdateMemorySize();
 
   DirectoryPage page_;
+  size_t memory_size_ = 0;
   uint64_t begin_offset_ = 0;  // The entries follow it.
   uint64_t last_cookie_ = 0;
   bool has_equal_cookies_ = false;

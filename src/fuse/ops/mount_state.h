@@ -27,6 +27,7 @@
 #include "fuse/names/rename_barrier.h"
 #include "fuse/names/snapshot_nodes.h"
 #include "fuse/ops/kernel_cache_updater.h"
+#include "fuse/ops/listing_budget.h"
 #include "fuse/ops/table_updates.h"
 #include "fuse/pages/hidden_connection.h"
 #include "fuse/pages/page_cache.h"
@@ -127,6 +128,7 @@ struct MountState {
       std::bind_front(WalkPathOnWorker, WorkerReference(&path_walkers), std::cref(mount_point))};
   bool has_refused_caller = false;
 
+  ListingBudget listing_budget;
   absl::flat_hash_map<uint64_t, std::shared_ptr<DirectoryStream>> directory_streams;
   absl::flat_hash_map<uint64_t, KernelNode> open_directories;  // Both have handles as keys.
   uint64_t last_directory_handle = 0;
