@@ -36,7 +36,7 @@ separate drop around slow reads, the mutex among evictions, and the 500 ms timeo
 
 - **Every open without `O_LARGEFILE` failed.** `generic_file_open` checks the hidden inode's size too. Starting at 2 GiB and raising the size
   would need a hook wherever a program can learn of a larger file. Instead, such an open lowers the size through a short read, which drops no page, and
-  the hidden open raises it again. A mapped file that grows beyond 2 GiB within that open can give a wrong `SIGBUS`.
+  the hidden open raises it again. [The file must not grow](bugs/sigbus-during-a-small-file-open.md) within that open.
 - **The two releases of a `close` arrive on different connections.** While a handle awaits its hidden release, the mount reads that connection
   before it starts any visible request. Otherwise a `flock` could outlive the close.
 - **`umount -f` aborts only the visible connection.** A mount that is killed together with its watchdog needs the other one aborted through fusectl.

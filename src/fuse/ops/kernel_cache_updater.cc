@@ -37,6 +37,7 @@ Task<> KernelCacheUpdater::UpdateAttributes(InodeId inode, KnownAttributesGetter
                       mount_.runtime.Sleep(kEarlierRefreshTimeout));
   };
   co_await RunUntil(mount_.inode_updater.WaitForEarlierJobs(inode), wait_for_change());
+  co_await mount_.page_cache.WaitForSmallFileOpens(inode, get_attributes().attributes.size());
   co_await kernel_sizes.WaitForChangingThread(node);
   const pb::Attributes attributes = get_attributes().attributes;
   const bool has_new_owner = mount_.reported_attributes.MayHaveOtherOwner(attributes);

@@ -22,6 +22,7 @@ constexpr Duration kPollInterval = 1s;
 constexpr Duration kStopTimeout = 10s;
 // Writebacks wait for a scan of /proc, and a revocation for those. The scan continues afterwards.
 constexpr Duration kMappingScanTimeout = 4s;
+constexpr Duration kSmallFileOpenTimeout = 1s;
 constexpr Duration kBulkWritebackInterval = 50ms;
 constexpr Duration kMinThreadPollInterval = 10us;
 constexpr Duration kMaxThreadPollInterval = 200ms;
@@ -306,6 +307,11 @@ class PageCache::File final : public std::enable_shared_from_this<File> {
        .acquire_writeback_permit = [this] { return cache.AcquireWritebackPermit(); }}};
   PendingOperations reads;
   uint64_t read_count = 0;  // The last key of `reads`.
+  // An open without O_LARGEFILE lowers the hidden inode's size, so the file must not grow
+  // meanwhile. Each of these waits for the earlier ones of the other kind.
+  PendingOperations small_opens;
+  PendingOperations changes;
+  uint64_t operation_count = 0;  // The last key of those two.
   uint32_t open_count = 0;
   uint32_t reader_count = 0;
   uint32_t sync_count = 0;  // The fsync requests of the hidden inode that are in progress.
@@ -380,11 +386,17 @@ Task<Result<int>> PageCache::PrepareOpenReply(FileHandle handle, pid_t thread_id
     }
   }
   if (!SupportsLargeFiles(open_files_.at(handle).open_flags)) {
+    PendingOperations::Guard small_open = file->small_opens.Begin(++file->operation_count);
+    co_await file->changes.WaitForEnd(0, file->operation_count);
     CO_ASSIGN_OR_RETURN(const auto attributes, co_await client_.GetOpenFileAttributes(handle));
-    if (attributes.size() > HiddenInode::GetSmallFileLimit() && file->has_read_hidden_pages)
+    if (attributes.size() >
+        (file->has_read_hidden_pages ? HiddenInode::GetSmallFileLimit() : INT32_MAX)) {
       co_return MakeError(ErrorCode::kFileTooLarge, "size={} needs O_LARGEFILE", attributes.size());
+    }
     CO_ASSIGN_OR_RETURN(Guard size_limit, co_await file->hidden_inode->LimitSize());
-    open_files_.at(handle).size_limit = std::move(size_limit);
+    open_files_.at(handle).size_limit =
+        std::make_shared<std::pair<PendingOperations::Guard, Guard>>(std::move(small_open),
+                                                                     std::move(size_limit));
   }
   open_files_.at(handle).opening_thread_id = thread_id;
   opening_threads_[thread_id] = handle;
@@ -728,14 +740,17 @@ Task<Result<PageCache::Guard>> PageCache::BeginChange(FileHandle handle, uint64_
 
 Task<Result<PageCache::Guard>> PageCache::BeginChange(FilePointer file, uint64_t offset,
                                                       uint64_t length) {
+  PendingOperations::Guard operation = file->changes.Begin(++file->operation_count);
+  co_await file->small_opens.WaitForEnd(0, file->operation_count);
   if (has_watched_pages())
     CO_RETURN_IF_ERROR(co_await MergeLateStores(file->inode, offset, length));
   struct Change {
     FilePointer file;
+    PendingOperations::Guard operation;
     PageGate::Change hidden_change;
     PageGate::Change visible_change;
   };
-  const auto change = std::make_shared<Change>(file);
+  const auto change = std::make_shared<Change>(file, std::move(operation));
   change->hidden_change = co_await file->hidden_gate.BeginChange();
   change->visible_change = co_await file->visible_gate.BeginChange();
   if (file->HasPages()) {
@@ -782,10 +797,19 @@ Task<Status> PageCache::PrepareReadReply(InodeId inode) {
   co_return {};
 }
 
+// The open may wait for the client that has extended the file, hence the timeout.
+Task<> PageCache::WaitForSmallFileOpens(InodeId inode, uint64_t size) {
+  const FilePointer file = FindFile(inode);
+  if (!file || size <= HiddenInode::GetSmallFileLimit()) co_return;
+  co_await RunUntil(file->small_opens.WaitForEnd(0, file->operation_count),
+                    runtime_.Sleep(kSmallFileOpenTimeout));
+}
+
 // Under a page grant, no other client can extend the file.
 Task<> PageCache::PrepareSizeReply(InodeId inode, uint64_t size) {
   const FilePointer file = FindFile(inode);
   if (!file) co_return;
+  co_await WaitForSmallFileOpens(inode, size);
   ++file->size_reply_count;
   file->last_reply_size = size;
   while (file->may_have_shared_hidden_pages && !file->padding_offsets.empty() &&

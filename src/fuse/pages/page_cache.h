@@ -110,6 +110,8 @@ class PageCache {
   Task<> DropVisiblePages(InodeId inode);
   // Call before the reply to a direct read, so that no page is older than its data.
   Task<Status> PrepareReadReply(InodeId inode);
+  // Call before a program can learn that another client has extended the file to `size`.
+  Task<> WaitForSmallFileOpens(InodeId inode, uint64_t size);
   // Call before a stat or a seek returns `size`, so that no hidden page has zeros for an append
   // below it. That append's client may not have asked for the drop of the pages yet.
   Task<> PrepareSizeReply(InodeId inode, uint64_t size);

@@ -93,11 +93,12 @@ class FakeMount final : KernelChannel, MappingScanner, KernelCacheObserver {
   FakePages& hidden_pages() { return hidden_pages_; }
   FakePages& visible_pages() { return visible_pages_; }
 
-  Task<Result<FileHandle>> Open(int flags) {
+  Task<Result<FileHandle>> Open(int flags, Duration hidden_open_delay = 0s) {
     CO_ASSIGN_OR_RETURN(const FileHandle file, co_await OpenFileHandle(client_, "file", flags));
     inode_ = *client_.GetInodeId(file);
     cache_.RecordOpen(ToInteger(inode_), file, flags);
     CO_RETURN_IF_ERROR(co_await cache_.PrepareOpenReply(file, /*thread_id=*/0));
+    if (hidden_open_delay > 0s) co_await runtime_.Sleep(hidden_open_delay);
     CHECK(cache_.RecordHiddenOpen(kHiddenNodeId, /*thread_id=*/0) == file, "file={}", file);
     if (flags == O_RDWR) {
       hidden_pages_.write_page = [this, file](uint64_t offset, Bytes data) -> Task<> {

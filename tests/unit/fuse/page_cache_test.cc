@@ -61,6 +61,29 @@ TEST_F(PageCacheTest, TruncationBeforeTheOpenHoldsItsPageReads) {
   });
 }
 
+// The fake's opens lack O_LARGEFILE, so the hidden inode has a lower size until the hidden open.
+TEST_F(PageCacheTest, NoProgramLearnsOfALargeSizeDuringAnOpenWithoutLargeFileSupport) {
+  simulator.Run([&]() -> Task<> {
+    CO_ASSERT_OK(co_await first.Open(O_RDWR));
+    for (FakeMount* writer : {&first, &second}) {
+      bool has_opened = false;
+      tasks.Spawn([&]() -> Task<> {
+        EXPECT_OK(co_await first.Open(O_RDONLY, /*hidden_open_delay=*/500ms));
+        has_opened = true;
+      });
+      co_await simulator.driver().Sleep(100ms);
+      CO_ASSERT_OK(co_await writer->Truncate(inode, 3 * kGiB));
+      if (writer == &second) EXPECT_EQ(co_await first.StatSize(), 3 * kGiB);
+      EXPECT_TRUE(has_opened);
+      co_await tasks.Join();
+      CO_ASSERT_OK(co_await writer->Truncate(inode, 1));
+    }
+    tasks.Spawn([&]() -> Task<> { EXPECT_OK(co_await first.Truncate(inode, 3 * kGiB, 1s)); });
+    EXPECT_ERROR(co_await first.Open(O_RDONLY), ErrorCode::kFileTooLarge);
+    co_await tasks.Join();
+  });
+}
+
 TEST_F(PageCacheTest, PageBeyondTheEndFailsAndStoreAfterTheEndIsNoContent) {
   simulator.Run([&]() -> Task<> {
     CO_ASSERT_OK_AND_ASSIGN(const FileHandle file, co_await first.Open(O_RDWR));
