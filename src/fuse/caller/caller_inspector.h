@@ -49,7 +49,7 @@ class CallerInspector {
   // Returns 0 for a thread that cannot be seen.
   virtual pid_t ReadProcessId(pid_t thread_id) = 0;
   // Sets only the supplementary groups, and the ids that root in a user namespace covers.
-  virtual Credentials ReadGroupsAndIdMaps(pid_t thread_id) = 0;
+  virtual Credentials ReadGroupsAndIdMaps(pid_t thread_id, uid_t request_uid) = 0;
   virtual ThreadState ReadState(pid_t thread_id) = 0;
   // Returns Duration::max() if it is unknown, as after the thread's exit.
   virtual Duration ReadCpuTime(pid_t thread_id) = 0;

@@ -27,7 +27,7 @@ class CredentialCache {
         expiry_time_ = now + 1s;
       }
       const auto [entry, is_new] = credentials_by_caller_.try_emplace(key);
-      if (is_new) entry->second = inspector_.ReadGroupsAndIdMaps(thread_id);
+      if (is_new) entry->second = inspector_.ReadGroupsAndIdMaps(thread_id, uid);
       credentials = entry->second;
     }
     credentials.set_uid(uid);

@@ -133,7 +133,7 @@ class ProcInspector final : public CallerInspector {
     return static_cast<pid_t>(ParseNumber(ReadThreadFile(thread_id, "status"), "\nTgid:"));
   }
 
-  Credentials ReadGroupsAndIdMaps(pid_t thread_id) override {
+  Credentials ReadGroupsAndIdMaps(pid_t thread_id, uid_t request_uid) override {
     constexpr uint64_t kFileCapabilities =
         1U << CAP_CHOWN | 1U << CAP_DAC_OVERRIDE | 1U << CAP_DAC_READ_SEARCH | 1U << CAP_FOWNER;
     static const std::string kOwnUidMap = ReadTextFile("/proc/self/uid_map").value_or("");
@@ -141,8 +141,12 @@ class ProcInspector final : public CallerInspector {
     Credentials credentials;
     std::istringstream groups(FindValue(status, "\nGroups:"));
     for (gid_t group = 0; groups >> group;) credentials.add_supplementary_gids(group);
-    // The kernel checks the particular capability.
-    if ((ParseNumber(status, "\nCapEff:", 16) & kFileCapabilities) == 0) return credentials;
+    // The kernel checks the particular capability. An overlayfs calls with the credentials of the
+    // root that mounted it, which the status does not show. The last uid is that for files.
+    const bool has_own_uid =
+        FindValue(status, "\nUid:").ends_with(fmt::format("\t{}", request_uid));
+    if (has_own_uid && (ParseNumber(status, "\nCapEff:", 16) & kFileCapabilities) == 0)
+      return credentials;
     if (const std::string uid_map = ReadThreadFile(thread_id, "uid_map"); uid_map != kOwnUidMap) {
       ParseIdMap(uid_map, *credentials.mutable_mapped_uids());
       ParseIdMap(ReadThreadFile(thread_id, "gid_map"), *credentials.mutable_mapped_gids());

@@ -151,3 +151,34 @@ def test_root_in_a_user_namespace_overrides_only_mapped_ids(
         assert process.communicate(b"\n")[0] == b"x\n"
     assert process.returncode == 0
     assert (first / "own" / "new").stat().st_uid == 200005
+
+
+def test_user_of_a_rootless_container_reads_only_its_own_file_through_an_overlay(
+    mounted_directories: tuple[Path, Path],
+) -> None:
+    first, second = mounted_directories
+    if not succeeds_as_user("unshare --user true", second):
+        pytest.skip("unprivileged user namespaces are disabled")
+    for name in ("lower", "empty", "merged"):
+        (first / name).mkdir()
+    for name, owner_id in (("own", 200005), ("foreign", 200006)):
+        (first / "lower" / name).write_text(name)
+        (first / "lower" / name).chmod(0o600)
+        os.chown(first / "lower" / name, owner_id, owner_id)
+    commands = (
+        "mount -t overlay -o lowerdir=lower:empty,userxattr overlay merged && cd merged && "
+        "sleep 1.5 && "  # The mount has cached the capabilities of `cd`.
+        "exec setpriv --reuid=5 --regid=5 --clear-groups cat own foreign"
+    )
+    with subprocess.Popen(
+        ["unshare", "--user", "--mount", "sh", "-c", f"echo; read _; exec sh -c '{commands}'"],
+        cwd=second,
+        user=USER_ID,
+        group=USER_ID,
+        stdin=subprocess.PIPE,
+        stdout=subprocess.PIPE,
+    ) as process:
+        assert process.stdout and process.stdout.readline()
+        for name in ("uid_map", "gid_map"):
+            Path(f"/proc/{process.pid}/{name}").write_text(f"0 {USER_ID} 1\n1 200001 1000\n")
+        assert process.communicate(b"\n")[0] == b"own"

@@ -54,7 +54,9 @@ class FakeCallerInspector final : public CallerInspector {
 
   TimePoint ReadClock() override { return runtime_.GetTime(); }
   pid_t ReadProcessId(pid_t thread_id) override { return threads_[thread_id].process_id; }
-  Credentials ReadGroupsAndIdMaps(pid_t /*thread_id*/) override { return {}; }
+  Credentials ReadGroupsAndIdMaps(pid_t /*thread_id*/, uid_t /*request_uid*/) override {
+    return {};
+  }
   ThreadState ReadState(pid_t thread_id) override { return threads_[thread_id].state; }
   bool IsBlockedOnPage(pid_t thread_id) override {
     return LockThread(thread_id).is_blocked_on_page;
