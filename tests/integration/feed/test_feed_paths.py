@@ -11,6 +11,7 @@ import pytest
 
 from checker.faults import get_active_node
 from epochfs import Client, Feed
+from feed.test_feed_index import query_rows
 from harness import Cluster, wait_until
 from harness.program import REPOSITORY_DIRECTORY, make_environment
 from libraries.test_libraries import build_c_program
@@ -24,7 +25,8 @@ def get_lag(cluster: Cluster, name: str) -> int | None:
 def test_indexing_service_of_the_manual(cluster: Cluster, tmp_path: Path) -> None:
     manual = (REPOSITORY_DIRECTORY / "docs" / "feed.md").read_text()
     (program,) = re.findall(r"(?s)```python\n(.*?)```", manual)
-    command = [sys.executable, "-c", program]
+    root = cluster.mount().path
+    command = [sys.executable, "-c", program, str(root)]
     output_path = tmp_path / "output"
 
     def run_service_until_current() -> None:
@@ -45,7 +47,6 @@ def test_indexing_service_of_the_manual(cluster: Cluster, tmp_path: Path) -> Non
                 process.kill()
 
     run_service_until_current()
-    root = cluster.mount().path
     run_directory = root / "runs" / "first"
     run_directory.mkdir(parents=True)
     for path in (run_directory / "a.bam", run_directory / "b.tmp", root / "outside.bam"):
@@ -65,8 +66,32 @@ def test_indexing_service_of_the_manual(cluster: Cluster, tmp_path: Path) -> Non
         run_service_until_current()
     wait_until(lambda: get_lag(cluster, "bam-index"), "the mount has reported the last close")
     run_service_until_current()
-    names = ("first/a.bam", "first/b.bam", "second/open.bam")
-    assert output_path.read_text() == "".join(f"/runs/{name} {os.getuid()}\n" for name in names)
+
+    def check_and_clear_output(*names: str) -> None:
+        expected_lines = [os.fsencode(f"/runs/{name} {os.getuid()}") for name in names]
+        assert sorted(output_path.read_bytes().splitlines()) == sorted(expected_lines)
+        output_path.unlink()
+
+    # The open file has one line from its directory's rename, and one from its close.
+    moved_names = ("second/a.bam", "second/b.bam", "second/open.bam")
+    check_and_clear_output("first/a.bam", "first/b.bam", *moved_names, "second/open.bam")
+    (root / "incoming" / "lane").mkdir(parents=True)
+    os.link(root / "outside.bam", root / "incoming" / "lane" / "moved.bam")
+    (root / "incoming").rename(root / "runs" / "third")
+    os.link(root / "outside.bam", root / "runs" / "linked-\udcff.bam")
+    run_service_until_current()
+    check_and_clear_output("third/lane/moved.bam", "linked-\udcff.bam")
+
+
+def test_index_query_of_the_manual_finds_a_name_that_is_not_utf8(
+    cluster: Cluster, tmp_path: Path
+) -> None:
+    manual = (REPOSITORY_DIRECTORY / "docs" / "feed.md").read_text()
+    (query,) = re.findall(r'sqlite3 index.sqlite "(.*)"', manual)
+    with Client(cluster.config_path) as client:
+        client.symlink("target", b"/\xff.bam")
+    cluster.run("feed", "index", "indexer", "--until-current", "--database", tmp_path / "index")
+    assert [row[0] for row in query_rows(tmp_path / "index", query)] == [b"/\xff.bam"]
 
 
 def test_workers_share_the_selected_records(

@@ -11,7 +11,7 @@ import subprocess
 import tempfile
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import contextmanager, suppress
+from contextlib import closing, contextmanager, suppress
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -20,6 +20,7 @@ import pytest
 from harness import Cluster, Mount, wait_until
 from harness.acl import ACCESS_ACL, DEFAULT_ACL, encode_user_acl
 from harness.program import REPOSITORY_DIRECTORY
+from harness.smb import READ_ACCESS, READ_WRITE_ACCESS, SmbSession
 
 MIB = 1 << 20
 CLIENT_WINDOW_SIZE = 16 * MIB  # smbclient reads further input only as its writes are acknowledged.
@@ -40,6 +41,9 @@ log file = {log_path}
 path = {share_path}
 read only = no
 include = {include_path}
+[anonymous]
+copy = incoming
+guest ok = yes
 """
 
 
@@ -48,6 +52,7 @@ class Gateway:
     mount: Mount
     server: subprocess.Popen[bytes]
     client_command: list[str]
+    port: int
 
     def run_client(self, commands: str, data: bytes = b"") -> subprocess.CompletedProcess[bytes]:
         return subprocess.run(
@@ -88,7 +93,7 @@ def start_gateway(cluster: Cluster) -> Iterator[Gateway]:
     # smbd starts its own process group, and exits when the pipe to its standard input closes.
     with subprocess.Popen(["/usr/sbin/smbd", "-Fs", config_path], stdin=subprocess.PIPE) as server:
         command = ["smbclient", "//127.0.0.1/incoming", "-s", str(config_path), "-p", str(port)]
-        gateway = Gateway(mount, server, [*command, "-t", "300", "-U", "nobody%secret", "-c"])
+        gateway = Gateway(mount, server, [*command, "-t", "300", "-U", "nobody%secret", "-c"], port)
         try:
             wait_until(lambda: gateway.run_client("ls").returncode == 0, "smbd serves the share")
             yield gateway
@@ -208,6 +213,31 @@ def test_new_entries_follow_the_default_acl_or_the_mode(cluster: Cluster) -> Non
         assert stat.S_IMODE((shared / "run" / "file").stat().st_mode) == 0o660
         for path in (plain / "run", plain / "run" / "file"):
             assert path.stat().st_mode & (stat.S_IWGRP | stat.S_IWOTH) == 0
+
+
+def count_granted_locks(cluster: Cluster, *requests: tuple[int, int]) -> list[int]:
+    """Request each exclusive lock, an access mask and an offset, on two gateways."""
+    with (
+        start_gateway(cluster) as first,
+        start_gateway(cluster) as second,
+        closing(SmbSession(first.port, "anonymous")) as first_session,
+        closing(SmbSession(second.port, "anonymous")) as second_session,
+    ):
+        assert first.run_client("put - file", b"content").returncode == 0
+        sessions = (first_session, second_session)
+        return [
+            sum(session.try_exclusive_lock("file", *request) for session in sessions)
+            for request in requests
+        ]
+
+
+def test_lock_of_a_writable_handle_excludes_another_gateway(cluster: Cluster) -> None:
+    assert count_granted_locks(cluster, (READ_WRITE_ACCESS, 0)) == [1]
+
+
+@pytest.mark.xfail(reason="POSIX has no such locks", raises=AssertionError)
+def test_every_exclusive_lock_excludes_another_gateway(cluster: Cluster) -> None:
+    assert count_granted_locks(cluster, (READ_ACCESS, 0), (READ_WRITE_ACCESS, 2**63 + 5)) == [1, 1]
 
 
 def test_two_gateways_see_each_others_changes_and_a_quota(cluster: Cluster, tmp_path: Path) -> None:
