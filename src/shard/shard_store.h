@@ -167,6 +167,10 @@ class ShardStore {
   virtual Task<Result<std::vector<uint64_t>>> ListOwners(Table table, uint64_t begin_owner,
                                                          size_t max_count) = 0;
 
+  // Call it before each transaction of a job that rewrites many rows. It waits for a checkpoint
+  // before the journal reaches the limit at which every change would have to.
+  virtual Task<> WaitForJournalHeadroom() = 0;
+
   // Returns the recent mean time until the journal acknowledges a write.
   virtual Duration GetCommitLatency() const = 0;
 

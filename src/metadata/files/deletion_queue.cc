@@ -139,6 +139,7 @@ Task<Status> DeletionQueue::DeleteExtentPartition(uint64_t extent_partition,
   content.set_extent_partition(extent_partition);
   std::vector<pb::Extent> extents;
   do {
+    if (!extents.empty()) co_await shard_.store.WaitForJournalHeadroom();
     const uint64_t offset = extents.empty() ? 0 : GetEndOffset(extents.back());
     CO_RETURN_IF_ERROR(co_await shard_.store.Execute([&](Transaction& transaction) -> Status {
       ASSIGN_OR_RETURN(

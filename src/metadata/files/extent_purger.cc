@@ -91,6 +91,7 @@ Task<> ExtentPurger::Run() {
     // The files take turns, because a writer may be waiting for each.
     for (const InodeId inode_id : std::vector(pending_ids_.begin(), pending_ids_.end())) {
       if (!is_retry_due && refused_ids_.contains(inode_id)) continue;
+      co_await shard_.store.WaitForJournalHeadroom();
       const Status result = co_await shard_.store.Execute(
           [&](Transaction& transaction) { return PurgePage(transaction, inode_id); });
       if (HasErrorCode(result, ErrorCode::kNoSpace)) {

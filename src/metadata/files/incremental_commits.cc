@@ -98,6 +98,7 @@ Task<> IncrementalCommits::ApplyCommit(pb::StoredCommit stored) {
   Backoff backoff(shard_.runtime, 100ms, 5s);
   // A successor starts at the first extent again, which then replaces only itself.
   for (std::optional position = Position(); position;) {
+    co_await shard_.store.WaitForJournalHeadroom();
     if (position->extent_index == stored.writes().extents_size())
       co_await inodes_.locks().ApplyDecisions(inode_id);  // The feed record has the file's link.
     std::optional<Position> next_position;

@@ -28,6 +28,7 @@ Status PassRetainedSegments(Transaction& transaction, DeletionQueue& deletions,
 Task<> CutPurger::Run() {
   while (true) {
     co_await cuts_.WaitForDeletedCut();
+    co_await shard_.store.WaitForJournalHeadroom();
     const Status status = co_await shard_.store.Execute(
         [this](Transaction& transaction) { return PurgeBatch(transaction); });
     shard_.runtime.ReachTracePoint("snapshot.batch_purged");

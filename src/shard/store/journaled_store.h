@@ -20,6 +20,7 @@ class JournaledStore final : public ShardStore, public JournalWriter::Listener {
   Task<Status> Execute(absl::FunctionRef<Status(Transaction&)> body) override;
   Task<Result<std::vector<uint64_t>>> ListOwners(Table table, uint64_t begin_owner,
                                                  size_t max_count) override;
+  Task<> WaitForJournalHeadroom() override { return state_.space.WaitForHeadroom(); }
   Duration GetCommitLatency() const override { return commit_latency_; }
   void SetBodyRunner(BodyRunner* runner) override { state_.body_runner = runner; }
 

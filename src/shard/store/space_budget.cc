@@ -21,6 +21,8 @@ constexpr uint64_t kMinFeedLimit = 128 * kKiB;
 constexpr uint64_t kMaxFeedLimit = 256 * kMiB;  // Bounds the memory of a FeedBuffer.
 // A new map may raise a limit or set a full flag.
 constexpr Duration kMapCheckInterval = 1s;
+// A job proceeds slowly while no checkpoint can end, as in an outage of the map service.
+constexpr Duration kMaxHeadroomWait = 5s;
 
 const Counter kWaitCount("epochfs_shard_space_waits_total",
                          "Waits of changes for a checkpoint or for the feed archive.");
@@ -62,6 +64,14 @@ Task<> SpaceBudget::WaitForSpace(Admission admission, FeedBuffer& feed_buffer) {
   co_await runtime_.WaitUntil(
       admission == Admission::kWaitForCheckpoint ? checkpoint_ended_ : feed_buffer.release_ended(),
       runtime_.GetDeadline(kMapCheckInterval));
+}
+
+Task<> SpaceBudget::WaitForHeadroom() {
+  // Midway between the journal's quota and its limit.
+  const uint64_t max_bytes = GetJournalQuota() * (1 + kJournalLimitFactor) / 2;
+  if (is_checkpoint_refused_ || GetJournalBytes(manifest_.end_offset()) < max_bytes) co_return;
+  runtime_.ReachTracePoint("shard.waiting_for_headroom");
+  co_await runtime_.WaitUntil(checkpoint_ended_, runtime_.GetDeadline(kMaxHeadroomWait));
 }
 
 bool SpaceBudget::IsCheckpointDue() {

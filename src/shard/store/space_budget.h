@@ -30,6 +30,8 @@ class SpaceBudget {
                       const pb::ShardCounters& counters);
   // Returns once the state that led to `admission`, which is not kAdmit, may have changed.
   Task<> WaitForSpace(Admission admission, FeedBuffer& feed_buffer);
+  // See ShardStore::WaitForJournalHeadroom. It does not wait for a checkpoint that has no space.
+  Task<> WaitForHeadroom();
 
   uint64_t ComputeCapacity() const { return map_.ComputePoolCapacity(PoolId::kMetadata); }
   bool IsChangeWaitingForCheckpoint() const { return checkpoint_ended_.has_waiters(); }

@@ -112,5 +112,41 @@ TEST_P(LargeRecoveryTest, RecoveryOfADeadWriterSurvivesAFailover) {
   ExpectOverwritten();
 }
 
+// The parameter is whether a truncation removes the extents instead of a write.
+class JournalHeadroomTest : public testing::TestWithParam<bool>, public SnapshotFixture {
+ protected:
+  JournalHeadroomTest()
+      : SnapshotFixture({.shard_count = 1, .storage = {.quota_bytes = 32 * kMiB}}) {}
+};
+INSTANTIATE_TEST_SUITE_P(WriteAndTruncation, JournalHeadroomTest, testing::Bool());
+
+// The journal's quota is 4 MiB and its limit 8 MiB. The extents' undo rows take about 4 MiB.
+TEST_P(JournalHeadroomTest, OtherChangesDoNotWaitForACheckpoint) {
+  constexpr uint64_t kCount = 30'000;
+  WriteFragments("/a/file", kCount);
+  WriteContent("/b/other", "");
+  ASSERT_OK(RunTask(admin().CreateSnapshot("s")));
+  simulator().RunFor(1min);
+  for (SimulatedProcess* map_server : cluster().processes()) map_server->Pause();
+  for (int index = 0; index < 90; ++index)
+    ExpectSuccess({SetXattr("/b/other", "user.key", std::string(30'000, 'a' + (index % 2)))});
+  if (GetParam()) {
+    ExpectSuccess({SetAttributes("/a/file", "size: 1")});
+  } else {
+    const FileHandle file = OpenForWriting("/a/file");
+    WriteAt(file, 0, std::string(2 * kCount, '#'));
+    ASSERT_OK(writer().Close(file));
+  }
+  simulator().RunFor(2s);
+  const auto change =
+      StartTask(ExecuteOperation(reader(), {}, SetAttributes("/b/other", "mode: 0600")));
+  simulator().RunFor(1s);
+  EXPECT_TRUE(change->has_value());
+
+  for (SimulatedProcess* map_server : cluster().processes()) map_server->Resume();
+  EXPECT_OK(WaitForResult(change));
+  EXPECT_EQ(ReadContent("/a/file").size(), GetParam() ? 1 : 2 * kCount);
+}
+
 }  // namespace
 }  // namespace epochfs
