@@ -18,6 +18,8 @@ Every commit is first tried in one transaction, so ordinary commits read and wri
 - **Exactly once.** That page also lists the request's id in the stream's row. The request then only closes the stream, or finishes its segments. Without the id, a
   shared write could be applied again after another client's.
 - **Snapshots.** Their first round waits for these commits, and then delays new ones until the cut. The freeze cannot wait, because it has 1 s.
+- **Checkpoints.** At first the pages filled the journal to its limit, so on nodes of 1 GiB other changes waited 1.6 s for a checkpoint, and 6.5 s beside a purge.
+  These jobs now wait for it themselves, from three quarters of the limit on (`JournalHeadroomTest`). The same changes then took at most 0.03 and 0.09 s, in one run each.
 
 ## Costs
 
