@@ -11,8 +11,8 @@
 #include <sstream>
 
 #include "base/file_descriptor.h"
-#include "base/text_file.h"
 #include "fuse/caller/caller_inspector.h"
+#include "fuse/caller/descriptor_limit.h"
 #include "fuse/caller/io_uring_queues.h"
 #include "fuse/caller/proc_file_cache.h"
 #include "fuse/caller/process_mappings.h"
@@ -83,7 +83,7 @@ std::optional<SystemCallFields> ParseFields(std::string_view text) {
 
 // Returns an empty string on failure.
 std::string ReadThreadFile(pid_t thread_id, std::string_view name) {
-  return ReadTextFile(fmt::format("/proc/{}/{}", thread_id, name)).value_or("");
+  return ReadProcFile(fmt::format("/proc/{}/{}", thread_id, name)).value_or("");
 }
 
 // Returns the rest of the line after `label`, or an empty string if `text` has no such label.
@@ -136,7 +136,7 @@ class ProcInspector final : public CallerInspector {
   Credentials ReadGroupsAndIdMaps(pid_t thread_id, uid_t request_uid) override {
     constexpr uint64_t kFileCapabilities =
         1U << CAP_CHOWN | 1U << CAP_DAC_OVERRIDE | 1U << CAP_DAC_READ_SEARCH | 1U << CAP_FOWNER;
-    static const std::string kOwnUidMap = ReadTextFile("/proc/self/uid_map").value_or("");
+    static const std::string kOwnUidMap = ReadProcFile("/proc/self/uid_map").value_or("");
     const std::string status = ReadThreadFile(thread_id, "status");
     Credentials credentials;
     std::istringstream groups(FindValue(status, "\nGroups:"));

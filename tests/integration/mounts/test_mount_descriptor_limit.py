@@ -1,19 +1,25 @@
 """No user can exhaust a mount's descriptors, and without free ones it gives the same results."""
 
+import errno
 import mmap
 import os
 import resource
+import subprocess
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor, wait
-from contextlib import ExitStack, contextmanager
+from contextlib import ExitStack, contextmanager, suppress
 from itertools import repeat
 from pathlib import Path
+
+import pytest
 
 from harness import Cluster, Mount
 from harness.kernel import requires_shared_mappings
 from mounts.test_mount_eviction import start_mapper
 
+MIB = 1 << 20
 DESCRIPTOR_LIMIT = 256
+USER_ID, GROUP_ID = 1234, 777
 # Python's mmap module would keep a duplicate of each descriptor.
 MAP_FILES = (
     "import ctypes; libc = ctypes.CDLL(None); libc.mmap.restype = ctypes.c_void_p; "
@@ -80,6 +86,35 @@ def test_mapping_processes_take_no_descriptors(
             "os.WEXITED | os.WNOWAIT).si_status == 0"
         )
         assert count_descriptors(mount) < DESCRIPTOR_LIMIT * 3 // 4
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="changing the user requires root")
+def test_supplementary_group_counts_without_free_descriptors(cluster: Cluster) -> None:
+    mount = cluster.mount()
+    (mount / "directory").mkdir()
+    os.chown(mount / "directory", 0, GROUP_ID)
+    os.chmod(mount / "directory", 0o770)
+    os.mkfifo(mount / "directory/first")  # Connects to the shard, and refreshes the kernel's mode.
+    command = ["mkfifo", str(mount / "directory/second")]
+    with exhaust_descriptors(mount):
+        process = subprocess.Popen(command, user=USER_ID, group=USER_ID, extra_groups=[GROUP_ID])
+        with suppress(subprocess.TimeoutExpired):
+            process.wait(timeout=5)
+    assert process.wait() == 0
+
+
+def test_large_write_is_atomic_without_free_descriptors(cluster: Cluster) -> None:
+    mount = cluster.mount()
+    (mount / "tree").mkdir()
+    cluster.run("quota", "set", "tree", "--bytes", 8 * MIB)
+    with open(mount / "tree/file", "wb", buffering=0) as file, ThreadPoolExecutor(1) as executor:
+        file.write(b"a")  # Connects to the storage nodes.
+        with exhaust_descriptors(mount):
+            write = executor.submit(file.write, bytes(12 * MIB))
+            wait([write], timeout=5)
+        with pytest.raises(OSError, match=os.strerror(errno.EDQUOT)):
+            write.result()
+        assert os.fstat(file.fileno()).st_size == 1
 
 
 def test_create_waits_for_a_free_descriptor(cluster: Cluster) -> None:
