@@ -172,6 +172,7 @@ Task<Result<pb::GetDirectoryLinksResponse>> FeedClient::GetDirectoryLinks(
 Task<Result<pb::ReadFeedResponse>> FeedClient::ReadFeed(pb::ReadFeedRequest request,
                                                         Bytes* payload) {
   request.set_lease_id(GetLeaseId(request.consumer_name(), ShardId{request.shard_id()}));
+  request.set_feature_level(ToInteger(kHighestFeatureLevel));
   const Duration max_wait = request.max_wait_ms() * 1ms;
   return Call(kReadFeed, std::move(request),
               {.hold_duration = max_wait, .response_payload = payload});

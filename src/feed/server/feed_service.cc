@@ -62,6 +62,16 @@ Status CheckLeaseIsNotLost(const pb::FeedCursor& cursor, InstanceId instance_id,
                    holder_id, cursor.consumer_name());
 }
 
+// An upgrade blocklists the instances that may lack its level, but that stops no consumer.
+Status CheckReaderLevel(const ClusterMap& map, InstanceId instance_id, uint32_t feature_level) {
+  if (DecodeFeatureLevel(feature_level) >= map.feature_level() || !map.IsBlocklisted(instance_id))
+    return {};
+  return MakeError(ErrorCode::kNotPermitted,
+                   "instance_id={} was evicted, and may not support the cluster's "
+                   "feature_level={}; restart it from the release that the servers run",
+                   instance_id, map.feature_level());
+}
+
 pb::FeedConsumerResponse MakeConsumerResponse(const ClusterMap& map) {
   pb::FeedConsumerResponse response;
   response.set_shard_epoch(map.shard_epoch());
@@ -79,7 +89,8 @@ Task<Status> FeedService::Start() {
     ASSIGN_OR_RETURN(const auto cursors, FeedCursorTable(transaction).ListCursors());
     for (const pb::FeedCursor& cursor : cursors) {
       const InstanceId holder_id{cursor.holder_instance_id()};
-      if (holder_id != InstanceId{} && !shard_.map().IsBlocklisted(holder_id))
+      // A blocklisted holder may still be running, as after a restore of the map.
+      if (holder_id != InstanceId{})
         leases_.AcquireLease(cursor.consumer_name(), holder_id, shard_.runtime.GetTime());
     }
     return {};
@@ -266,6 +277,7 @@ Task<Result<pb::ReadFeedResponse>> FeedService::ReadFeed(CallContext& context,
   pb::ReadFeedResponse response;
   response.set_arrival_time_ns(shard_.clock.GenerateTimestamp());
   const auto select_records = [&](Transaction& transaction) -> Status {
+    RETURN_IF_ERROR(CheckReaderLevel(shard_.map(), context.instance_id, request.feature_level()));
     if (request.start_record() == 0 && request.lease_id() != 0) {
       ASSIGN_OR_RETURN(const pb::FeedCursor cursor,
                        FeedCursorTable(transaction).GetCursor(request.consumer_name()));

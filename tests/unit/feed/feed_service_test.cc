@@ -162,6 +162,30 @@ TEST_F(FeedServiceTest, IdleInstanceKeepsItsLeaseAcrossFailover) {
   EXPECT_OK(Acknowledge("indexer", 10));
 }
 
+TEST_F(FeedServiceTest, BlocklistedInstanceKeepsItsLeaseAcrossFailover) {
+  ASSERT_OK(Register("indexer"));
+  ASSERT_OK(Produce(10));
+  ASSERT_OK(Acknowledge("indexer", 2));
+  ASSERT_OK(simulator.Run(cluster.client().Blocklist({client->rpc().instance_id()})));
+  cluster.GetActiveServer(kShard).Crash();
+  EXPECT_ERROR(simulator.Run(ConnectClient()->Acknowledge("indexer", kShard, 4)), ErrorCode::kBusy);
+  ExpectRead("indexer", /*start_record=*/0, 3, 10);
+}
+
+TEST_F(FeedServiceTest, BlocklistedReaderOfAnEarlierReleaseGetsNoRecord) {
+  ASSERT_OK(Register("indexer"));
+  ASSERT_OK(Produce(10));
+  pb::ReadFeedRequest request;
+  request.set_consumer_name("indexer");
+  const auto read_feed = [&] {
+    return simulator.Run(CallShard(client->rpc(), cluster.follower(), kShard, kReadFeed, request));
+  };
+  EXPECT_OK(read_feed());
+  ASSERT_OK(simulator.Run(cluster.client().Blocklist({client->rpc().instance_id()})));
+  simulator.RunFor(1s);
+  EXPECT_ERROR(read_feed(), ErrorCode::kNotPermitted);
+}
+
 TEST_F(FeedServiceTest, CloseEndsOnlyItsOwnLease) {
   ASSERT_OK(Register("indexer"));
   ASSERT_OK(Produce(10));
