@@ -16,6 +16,8 @@ constexpr Duration kMaxWaitForFollowers = 10s;
 constexpr Duration kMaxWaitForElection = 15s;
 // A member does not answer for up to this long while it executes etcd.
 constexpr Duration kMaxWaitForMinority = 10s;
+// A restarted member lists itself without client URLs for up to this long, during its replay.
+constexpr Duration kMaxReplayDuration = 5s;
 // How long a majority must have no data before the other members give up their logs.
 constexpr Duration kLostMajorityTimeout = 10s;
 // A member that does not answer may have the newest log, or may never return.
@@ -167,14 +169,27 @@ class MemberAdmission {
     std::vector<PeerState> peers = co_await WaitForAll(std::move(queries));
     for (const PeerState& peer : peers) {
       if (peer.has_answered()) answer_times_[peer.node] = runtime_.GetTime();
+      const auto member = std::ranges::find(peer.members, FormatEtcdUrl(peer.node->peer_address),
+                                            &EtcdMember::peer_url);
+      if (member != peer.members.end() && !member->has_run) {
+        joining_times_.try_emplace(peer.node, runtime_.GetTime());
+      } else {
+        joining_times_.erase(peer.node);
+      }
     }
     co_return peers;
   }
 
-  // The majority consists of the running members, and then of those with the newest logs.
+  // Such a member has no log, and the others' logs may not have committed its addition.
+  bool IsStuckInJoin(const PeerState& peer) const {
+    const auto entry = joining_times_.find(peer.node);
+    return entry != joining_times_.end() && runtime_.GetTime() - entry->second > kMaxReplayDuration;
+  }
+
+  // The majority consists of the running members with logs, and then of those with the newest logs.
   bool IsInChosenMajority(const std::vector<PeerState>& peers, EtcdLogPosition position) const {
     const size_t rank = std::ranges::count_if(peers, [&](const PeerState& peer) {
-      if (!peer.log_position) return !peer.members.empty();
+      if (!peer.log_position) return !peer.members.empty() && !IsStuckInJoin(peer);
       return std::tie(*peer.log_position, peer.node->name) > std::tie(position, node_.name);
     });
     return rank <= etcd_nodes_.size() / 2;
@@ -271,6 +286,8 @@ class MemberAdmission {
   const uint64_t nonce_ = runtime_.GetRandom(kAnnouncedValueLimit);
   std::optional<uint64_t> token_;
   std::map<const NodeConfig*, TimePoint> answer_times_;  // Of each peer's latest answer.
+  // Since when each running peer has listed itself as a member that has never run.
+  std::map<const NodeConfig*, TimePoint> joining_times_;
 };
 
 }  // namespace
