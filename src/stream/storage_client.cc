@@ -167,6 +167,8 @@ void StorageClient::ReportFailure(NodeId node_id, ErrorCode error_code) const {
   const Address* address = FindAddress(node_id);
   if (failure_reporter_ != nullptr && address != nullptr) {
     failure_reporter_->ReportFailure(*address, error_code);
+    if (error_code == ErrorCode::kTimeout)
+      map_follower_.ReportLateServer(map().FindNode(node_id)->name());
   }
 }
 

@@ -1,4 +1,5 @@
 // Metadata servers that send heartbeats but do not serve, under a load on every shard.
+#include <fcntl.h>
 #include <gmock/gmock.h>
 
 #include <set>
@@ -270,6 +271,28 @@ TEST_P(ServingTest, ShardStaysAwayFromAServerThatReachesTwoStorageNodes) {
     cluster.network().Block(server, *nodes[index]);
   cluster.ExpectLastingExclusion(server, "server_unreachable");
   cluster.ExpectBoundedStalls();
+}
+
+TEST_P(ServingTest, ShardLeavesAServerThatReachesNoMemberOfOneGroup) {
+  NamespaceFixture fixture({.shard_count = 1, .storage_node_count = 15}, {}, GetParam(),
+                           /*client_count=*/1);
+  Simulator& simulator = fixture.simulator();
+  SimulatedProcess& server = fixture.cluster().GetActiveServer(ShardId{0});
+  Client& writer = fixture.cluster().AddClient();
+  const InstanceId writer_id = writer.instance_id();
+  simulator.AddAuditObserver([&, writer_id](const SimulatedProcess& node, const AuditEvent& event) {
+    if (event.type == AuditEventType::kAppendApplied && event.instance_id == writer_id)
+      simulator.network().Partition(server, node);
+  });
+  ASSERT_OK_AND_ASSIGN(const FileHandle file,
+                       simulator.Run(OpenFileHandle(writer, "/file", O_WRONLY | O_CREAT)));
+  ASSERT_OK(simulator.Run(writer.Write(file, 0, Bytes::FromString("content"))));
+  fixture.cluster().CrashClient(writer);
+  EXPECT_EQ(simulator.Run(ReadFile(fixture.DrawClient(), "/file"), 30s), "content");
+  const uint64_t takeover_count = simulator.GetTracePointCount("shard.serving");
+  simulator.RunFor(1min);
+  EXPECT_NE(fixture.cluster().GetActiveServer(ShardId{0}).name(), server.name());
+  EXPECT_EQ(simulator.GetTracePointCount("shard.serving"), takeover_count);
 }
 
 TEST_P(ServingTest, TwoUnreachableStorageNodesMoveNoShard) {

@@ -67,6 +67,7 @@ Task<> LinkMonitor::ProbeLink(std::string name, Link& link) {
   const bool is_connected = link.pool.has_value();
   if (!is_connected) link.pool.emplace(runtime_, keyring_);
   const auto send_probe = [&](ConnectionPool& pool) -> Task<std::optional<ProbeAnswer>> {
+    if (name.empty() && group_route_probe_.HasUnreachableGroup()) co_return std::nullopt;
     if (name.empty())
       co_return co_await storage_probe_.PingNodes(pool, is_connected && &pool == &*link.pool);
     const auto server = map_.metadata_servers().find(name);

@@ -3,6 +3,7 @@
 #include <map>
 
 #include "map/cluster_map.h"
+#include "map/reachability/group_route_probe.h"
 #include "map/reachability/link_probe.h"
 #include "map/reachability/storage_loss_probe.h"
 #include "map/reachability/storage_probe.h"
@@ -20,6 +21,8 @@ class LinkMonitor {
   LinkMonitor(Runtime& runtime, const Keyring& keyring, const ClusterMap& map, RpcServer& server,
               std::string server_name);
 
+  // Call it when a call to that server is late.
+  void CheckLateServer(const std::string& name) { group_route_probe_.CheckNode(name); }
   // Fills `links`.
   void FillReport(pb::ReachabilityReport& report);
 
@@ -45,6 +48,7 @@ class LinkMonitor {
   TimePoint tick_time_;
   TimePoint fast_probe_end_time_;  // Until then, a late probe makes all probes frequent.
   StorageProbe storage_probe_{runtime_, map_};
+  GroupRouteProbe group_route_probe_{runtime_, keyring_, map_};
   EventLoopMonitor event_loop_{runtime_};
   StorageLossProbe storage_loss_probe_{runtime_, keyring_, map_, event_loop_};
   std::map<std::string, Link> links_;

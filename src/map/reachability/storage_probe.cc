@@ -17,15 +17,14 @@ size_t GetRequiredAnswerCount(size_t domain_count) {
   return std::max<size_t>(kReplicaCount, domain_count - (kReplicaCount - 1));
 }
 
-// A refusal of the method or of the key is an answer too.
-Task<bool> PingNode(RpcClient rpc, Address address, Duration timeout) {
+}  // namespace
+
+Task<bool> PingStorageNode(RpcClient rpc, Address address, Duration timeout) {
   CallOptions options = MakeProbeOptions();
   options.timeout = timeout;
   const auto response = co_await rpc.Call(kPing, address, {}, std::move(options));
   co_return response || !IsTransientError(response.error().code);
 }
-
-}  // namespace
 
 Task<std::optional<ProbeAnswer>> StorageProbe::PingNodes(ConnectionPool& pool,
                                                          bool should_keep_nodes) {
@@ -36,7 +35,7 @@ Task<std::optional<ProbeAnswer>> StorageProbe::PingNodes(ConnectionPool& pool,
   Condition ping_ended;
   size_t pending_count = node_ids_by_domain_.size();
   const auto ping_node = [&](Address address) -> Task<> {
-    if (co_await PingNode(rpc, std::move(address), kProbeAttemptTimeout)) ++answer_count;
+    if (co_await PingStorageNode(rpc, std::move(address), kProbeAttemptTimeout)) ++answer_count;
     --pending_count;
     ping_ended.NotifyAll();
   };
@@ -75,7 +74,8 @@ Task<bool> ReachesMetadataGroups(RpcClient rpc, const ClusterMap& map) {
     member_ids.insert(group.node_ids.begin(), group.node_ids.end());
   absl::btree_set<NodeId> silent_ids;
   const auto ping_node = [&](NodeId node_id, Address address) -> Task<> {
-    if (!co_await PingNode(rpc, std::move(address), kPingTimeout)) silent_ids.insert(node_id);
+    if (!co_await PingStorageNode(rpc, std::move(address), kPingTimeout))
+      silent_ids.insert(node_id);
   };
   TaskScope pings;
   for (const NodeId node_id : member_ids) {

@@ -26,6 +26,9 @@ class StorageProbe {
   std::map<std::string, NodeId> node_ids_by_domain_;
 };
 
+// Returns whether the node answers. A refusal of the method or of the key is an answer too.
+Task<bool> PingStorageNode(RpcClient rpc, Address address, Duration timeout);
+
 // Pings every member of the metadata pool's groups. Returns false if this process reaches no
 // replica of a group that the map shows as readable, or no whole group although one is writable.
 Task<bool> ReachesMetadataGroups(RpcClient rpc, const ClusterMap& map);

@@ -62,6 +62,8 @@ class ShardServer {
     // Fails for a second process with the same configuration, before it can touch the disk.
     CO_RETURN_IF_ERROR(server_.rpc_server.Listen(server_.server_options.listen_address));
     CO_RETURN_IF_ERROR(co_await LoadEpoch());
+    server_.map_follower.set_late_server_observer(
+        std::bind_front(&LinkMonitor::CheckLateServer, &link_monitor_));
     co_await server_.map_follower.WaitForEpoch(Epoch{1});
     const DiskOrigin origin =
         AssessMetadataDisk(cluster_id_file_.history_id(), summary_file_.summary(), map_);
