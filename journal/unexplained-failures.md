@@ -49,3 +49,16 @@ allocator replaced mimalloc, for `mallinfo2`.
 
 Descriptors and threads levelled off. A mount keeps up to 400 files of `/proc` open, by design. The mounts were level for the last
 10 minutes. The metadata servers stayed within their budget, but had not levelled off, so a slow leak there is not excluded.
+
+## A stall in the rolling upgrade
+
+`test_upgrade_downgrade_and_upgrade[node-down]` once stalled for 3.7 s against its limit of 3, on a host with up to 41% steal time. A model ran it beside builds.
+
+| Runs | Longest call | Beside it |
+| --- | --- | --- |
+| Two of `node-down` | 1.6 and 1.7 s; a third passed | A probe saw no sleep and no `fdatasync` above 0.4 s. Load average 50 to 110 |
+| Both variants at once | 6.5 and 3.9 s | No probe. Load average 117, and the main job reached 16 to 150 of its 800 files/s |
+
+In the second row, the two independent clusters had several of their longest calls in the same seconds, one of them while none of its servers was restarting. No takeover took over 1 s.
+So those stalls were the host's. The original failure was not reproduced, no cause in the system was found, and the test is unchanged. A takeover takes 0.9 s, of which 0.75 s is the
+previous server's lease.
