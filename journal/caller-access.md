@@ -24,7 +24,7 @@ the address space or takes `exec_update_lock`. A readahead does not pin its thre
 | `wchan` of the mount's own threads | Blocked notifications | The mount never calls `execve` | The event loop |
 | `fd`, `cwd` of any thread | Reaching an inode without a path | An `O_PATH` descriptor. A search checks its device and inode; `lseek` only refreshes attributes through it | Workers |
 | `maps`, `map_files`, `syscall`, `fdinfo`, `kcmp` and buffer lists of all processes | Active reads, mappings, and the users of a former mount | Nothing. They only read, and a wrong result keeps a page or a fence longer | Workers of the scans |
-| `SIGBUS` | Lost stores | A pidfd | The event loop |
+| `SIGBUS` | Lost stores | A pidfd, with the inode number that it had before the process was found | The event loop |
 | `SIGRTMIN` | The watchdog | It is a child that has not been reaped | The event loop |
 
 ## Options for the store
@@ -36,7 +36,7 @@ the address space or takes `exec_update_lock`. A readahead does not pin its thre
 | `/proc/TID/mem`, opened while the thread is pinned | It is bound to one address space. But it overrides page protections, needs `CAP_DAC_OVERRIDE`, and still stores late to shared memory |
 | **Make the source unreadable before the reply** | The kernel finds the address space first, and reads the source last. So each byte that arrives was copied to a pinned thread's memory, and the reply waits for nothing |
 
-Only the last was built. It costs an `mmap`, a copy and a `munmap` for a read that follows a writeback in a process with a mapping.
+Only the last was built. It costs an `mmap`, a copy and a `munmap` for a read into a mapping that follows a writeback.
 
 Only root can abort a connection, which releases the callers without a reply. The store checks for that before each page, and a read after its end.
 
@@ -58,4 +58,6 @@ These are from reading the code and the kernel, and no test has shown them.
 
 - A receiver thread waits for a path's own page, if that stalls after the kernel has copied it. The event loop then takes over its work.
 - The `statx` of a descriptor waits for a file system that ignores `AT_STATX_DONT_SYNC`, such as 9p, if the call also names a file there.
-- A read of `status` holds the address space for some microseconds. If the process exits just then, the reader unmaps it, and waits for the writeback of its dirty pages.
+- A read of `status` holds the address space for some microseconds. If the process exits just then, the reader unmaps it, and waits for the writeback of its dirty pages. 21,000 such exits beside renames caused no hang.
+
+The checks of the kernel stack rely on the names of its functions. Their tests pass on Linux 6.12.100 and 7.3; 6.1 was not run.

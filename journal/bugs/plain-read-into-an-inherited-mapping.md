@@ -8,6 +8,6 @@ The worker's buffer kept its old bytes, and the parent got `SIGBUS`.
 **Fix.** It also does so for any thread if a page that was written back since that thread's last read has been loaded again. Without such a load, the [watch](../pinned-pages.md) merges the store.
 Copying for every process would slow all reads beside one busy mapping.
 
-**Cost.** While a mount has writable mappings, an unrelated read that follows such a load is copied twice.
+**Cost.** While a mount has writable mappings, an unrelated read that follows such a load reads its process's mappings. The first version copied its data too, and made [an older loss](unrelated-read-discards-a-late-store.md) common.
 
 **Test.** `test_plain_read_fills_an_inherited_page_that_is_loaded_again`.

@@ -23,15 +23,13 @@ bool IsConnected(int device) {
 
 bool CallingThread::IsPinned() const { return !is_answered() && IsConnected(context_.device); }
 
-Task<bool> CallingThread::StoreInMemory(
-    Bytes data, std::function<std::vector<iovec>(CallerInspector&, pid_t)> find_buffers) {
+Task<bool> CallingThread::StoreInMemory(Bytes data, std::vector<iovec> buffers) {
   if (data.empty()) co_return true;
   store_ = RevocableStore::Create(std::move(data)).value_or(nullptr);
   if (!store_) co_return false;
-  const auto copy_data = [store = store_, find_buffers, device = context_.device](
-                             CallerInspector& inspector, pid_t thread_id) {
-    return store->CopyTo(thread_id, find_buffers(inspector, thread_id),
-                         std::bind_front(IsConnected, device));
+  const auto copy_data = [store = store_, buffers, device = context_.device](
+                             CallerInspector& /*inspector*/, pid_t thread_id) {
+    return store->CopyTo(thread_id, buffers, std::bind_front(IsConnected, device));
   };
   const std::optional<bool> is_stored = co_await InspectCallMemory(copy_data);
   if (is_stored) store_.reset();

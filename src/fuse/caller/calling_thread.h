@@ -83,10 +83,9 @@ class CallingThread {
     return InspectMemoryUntil(std::move(function), context_.buffer_readers, WaitUntilAnswered());
   }
 
-  // Copies `data` to the buffers that `find_buffers` returns on a worker, and returns whether their
-  // current pages have all of it. Call it at most once.
-  Task<bool> StoreInMemory(Bytes data,
-                           std::function<std::vector<iovec>(CallerInspector&, pid_t)> find_buffers);
+  // Copies `data` to `buffers`, and returns whether their current pages have all of it. Call it at
+  // most once.
+  Task<bool> StoreInMemory(Bytes data, std::vector<iovec> buffers);
 
   // ReadSystemCallOrUnknown for a lookup, which reads /proc only once.
   Task<SystemCall> ReadLookupCall();

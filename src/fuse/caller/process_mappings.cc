@@ -10,6 +10,9 @@
 #include <sys/sysmacros.h>
 #include <unistd.h>
 
+#include <algorithm>
+#include <bit>
+
 #include "fuse/caller/descriptor_limit.h"
 
 namespace epochfs::fuse {
@@ -25,6 +28,13 @@ std::vector<pid_t> ListIds(const std::string& directory) {
 }
 
 }  // namespace
+
+std::pair<uint64_t, uint64_t> SharedMapping::FindFileRange(const iovec& buffer) const {
+  const auto address = std::bit_cast<uintptr_t>(buffer.iov_base);
+  const uint64_t start = std::max(address, start_address);
+  const uint64_t end = std::min(address + buffer.iov_len, end_address);
+  return {offset + start - start_address, end - std::min(start, end)};
+}
 
 Result<std::vector<SharedMapping>> ReadSharedMappings(pid_t thread_id) {
   ASSIGN_OR_RETURN(const std::string text, ReadProcFile(fmt::format("/proc/{}/maps", thread_id)));

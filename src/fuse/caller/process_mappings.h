@@ -2,6 +2,7 @@
 #pragma once
 
 #include <sys/types.h>
+#include <sys/uio.h>
 
 #include <array>
 #include <cstdint>
@@ -15,6 +16,9 @@
 namespace epochfs::fuse {
 
 struct SharedMapping {
+  // Returns the file offset and the size, possibly 0, of the part of `buffer` in this mapping.
+  std::pair<uint64_t, uint64_t> FindFileRange(const iovec& buffer) const;
+
   uint64_t start_address = 0;
   uint64_t end_address = 0;
   uint64_t offset = 0;

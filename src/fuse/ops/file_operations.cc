@@ -248,9 +248,9 @@ Task<Status> ReadIntoBuffer(Request& request, KernelNode node, FileHandle file, 
     ReplyWithData(request, std::move(data), /*allows_threaded_reply=*/true);
     co_return {};
   }
-  co_return co_await FillReadBuffer(request, page_cache, node.inode(), offset, data, [&] {
-    ReplyWithData(request, data, /*allows_threaded_reply=*/false);
-  });
+  co_return co_await FillReadBuffer(
+      request, page_cache, mount.device, node.inode(), offset, data,
+      [&] { ReplyWithData(request, data, /*allows_threaded_reply=*/false); });
 }
 
 Task<Status> ReadFile(Request& request, KernelNode node, size_t size, uint64_t offset,

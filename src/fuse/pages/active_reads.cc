@@ -4,7 +4,6 @@
 #include <sys/stat.h>
 #include <sys/sysmacros.h>
 
-#include <bit>
 #include <thread>
 
 #include "fuse/caller/call_buffers.h"
@@ -72,12 +71,8 @@ std::vector<SystemCall> ListPinningReads(pid_t thread_id, const SystemCall& call
 }
 
 void AddBufferPages(const iovec& buffer, const SharedMapping& mapping, PagesByInode& pages) {
-  const auto address = std::bit_cast<uintptr_t>(buffer.iov_base);
-  const uint64_t start_address = std::max(address, mapping.start_address);
-  const uint64_t end_address = std::min(address + buffer.iov_len, mapping.end_address);
-  if (start_address >= end_address) return;
-  pages[InodeId{mapping.inode_number}] += GetPageRange(
-      mapping.offset + start_address - mapping.start_address, end_address - start_address);
+  if (const auto [offset, size] = mapping.FindFileRange(buffer); size > 0)
+    pages[InodeId{mapping.inode_number}] += GetPageRange(offset, size);
 }
 
 }  // namespace

@@ -24,6 +24,21 @@ void VisitProcess(pid_t process_id, absl::FunctionRef<void(int, uint64_t)> visit
 
 }  // namespace
 
+std::optional<ProcessIdentity> ProcessIdentity::Read(pid_t process_id) {
+  std::optional<ProcessIdentity> identity;
+  VisitProcess(process_id, [&](int /*descriptor*/, uint64_t inode_number) {
+    identity = ProcessIdentity{process_id, inode_number};
+  });
+  return identity;
+}
+
+void ProcessIdentity::SendSignal(int signal_number) const {
+  VisitProcess(process_id, [&](int descriptor, uint64_t current_inode_number) {
+    if (current_inode_number == inode_number)
+      syscall(SYS_pidfd_send_signal, descriptor, signal_number, nullptr, 0);
+  });
+}
+
 void MappingProcesses::RecordPageRead(FileHandle file, pid_t thread_id) {
   const pid_t process_id = GetProcInspector().ReadProcessId(thread_id);
   if (process_id == 0 || process_id == getpid()) return;  // FillReadBuffer faults pages in.
@@ -56,11 +71,8 @@ bool MappingProcesses::HasThread(pid_t thread_id) const {
 
 void MappingProcesses::SendSignal(FileHandle file, int signal_number) const {
   for (const auto& [process_id, process] : processes_) {
-    if (!process.files.contains(file)) continue;
-    VisitProcess(process_id, [&](int descriptor, uint64_t inode_number) {
-      if (inode_number == process.inode_number)
-        syscall(SYS_pidfd_send_signal, descriptor, signal_number, nullptr, 0);
-    });
+    if (process.files.contains(file))
+      ProcessIdentity{process_id, process.inode_number}.SendSignal(signal_number);
   }
 }
 

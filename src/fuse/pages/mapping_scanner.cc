@@ -20,12 +20,15 @@ constexpr Duration kActiveReadScanTimeout = 30s;
 // Thread-safe.
 struct MappingScan {
   // Returns another process with a writable mapping of `node`, or nullopt if none is left.
-  std::optional<pid_t> FindNextProcess() {
+  std::optional<ProcessIdentity> FindNextProcess() {
     for (size_t index = next_index++; index < process_ids.size(); index = next_index++) {
+      // If the id is reused after this, the signal reaches no process.
+      const std::optional<ProcessIdentity> process = ProcessIdentity::Read(process_ids[index]);
+      if (!process) continue;
       for (const SharedMapping& mapping : ReadWritableMappings(process_ids[index], device)) {
         if (mapping.inode_number == ToInteger(node.inode()) &&
             ReadMappedNodeId(process_ids[index], mapping) == node.id) {
-          return process_ids[index];
+          return process;
         }
       }
     }
@@ -64,14 +67,14 @@ Task<std::optional<PagesByInode>> ProcMappingScanner::ScanForActiveReads(
   co_return std::move(*buffers);
 }
 
-Task<> ProcMappingScanner::FindMappingProcesses(KernelNode node,
-                                                std::function<void(pid_t)> handle_process) {
+Task<> ProcMappingScanner::FindMappingProcesses(
+    KernelNode node, std::function<void(ProcessIdentity)> handle_process) {
   const auto scan = std::make_shared<MappingScan>(
       device_, node, co_await ComputeOnWorker(workers_, ListProcessIds));
   const auto run_worker = [&]() -> Task<> {
     const auto find_next_process = [scan] { return scan->FindNextProcess(); };
-    while (const auto process_id = co_await ComputeOnWorker(search_workers_, find_next_process))
-      handle_process(*process_id);
+    while (const auto process = co_await ComputeOnWorker(search_workers_, find_next_process))
+      handle_process(*process);
   };
   TaskScope workers;
   for (int worker_count = 0; worker_count < kMaxScanWorkerCount; ++worker_count) {

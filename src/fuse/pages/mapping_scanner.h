@@ -7,6 +7,7 @@
 #include <optional>
 
 #include "fuse/names/kernel_node.h"
+#include "fuse/pages/mapping_processes.h"
 #include "fuse/pages/page_watch.h"
 #include "runtime/system/worker_pool.h"
 
@@ -25,7 +26,7 @@ class MappingScanner {
   // Calls `handle_process` for each process with a writable mapping of `node`, as soon as it is
   // found. There is no timeout, but a process whose mappings are locked does not block the others.
   virtual Task<> FindMappingProcesses(KernelNode node,
-                                      std::function<void(pid_t)> handle_process) = 0;
+                                      std::function<void(ProcessIdentity)> handle_process) = 0;
 };
 
 class ProcMappingScanner final : public MappingScanner {
@@ -37,7 +38,8 @@ class ProcMappingScanner final : public MappingScanner {
   Task<bool> MayHaveWritableMapping(pid_t thread_id, InodeId inode) override;
   Task<std::optional<PagesByInode>> ScanForActiveReads(
       absl::flat_hash_set<pid_t> known_processes) override;
-  Task<> FindMappingProcesses(KernelNode node, std::function<void(pid_t)> handle_process) override;
+  Task<> FindMappingProcesses(KernelNode node,
+                              std::function<void(ProcessIdentity)> handle_process) override;
 
  private:
   SystemRuntime& runtime_;

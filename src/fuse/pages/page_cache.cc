@@ -230,10 +230,10 @@ class PageCache::File final : public std::enable_shared_from_this<File> {
 
   Task<> SignalMappingProcesses() {
     const PendingOperations::Guard scan = cache.mapping_scans_.Begin(ToInteger(inode));
-    co_await cache.scanner_.FindMappingProcesses(node, [this](pid_t process_id) {
-      kill(process_id, SIGBUS);
+    co_await cache.scanner_.FindMappingProcesses(node, [this](ProcessIdentity process) {
+      process.SendSignal(SIGBUS);
       if (!mappable_handles.empty())  // For the later failures, which start no scan.
-        cache.processes_.RecordPageRead(GetMappableHandle(), process_id);
+        cache.processes_.RecordPageRead(GetMappableHandle(), process.process_id);
     });
   }
 

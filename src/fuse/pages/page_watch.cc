@@ -141,20 +141,18 @@ std::vector<LateStore> PageWatch::TakeLateStores(InodeId inode, PageRange range)
   return stores;
 }
 
-void PageWatch::IgnoreLateStores(uint64_t old_version, absl::FunctionRef<void()> store) {
-  const auto visit_changes = [&](ChangeVisitor visit) {
-    for (const auto& [key, record] : index_) {
-      if (record->version > old_version) VisitChanges(*record, record->range, visit);
-    }
-  };
-  absl::flat_hash_set<const Page*> changed_pages;
-  visit_changes([&](Page& page, std::string_view /*new_content*/) { changed_pages.insert(&page); });
-  store();
-  visit_changes([&](Page& page, std::string_view new_content) {
-    if (changed_pages.contains(&page)) return;
-    page.content = new_content;
-    page.is_unfilled = false;
-  });
+void PageWatch::IgnoreLateStores(InodeId inode, uint64_t offset, uint64_t size) {
+  const PageRange range = GetPageRange(offset, size);
+  for (const RecordIterator record : FindRecords(inode, range)) {
+    VisitChanges(*record, range, [&](Page& page, std::string_view new_content) {
+      const uint64_t page_offset = page.range.lower();
+      const uint64_t start = std::max(offset, page_offset) - page_offset;
+      const uint64_t end = std::min<uint64_t>(offset + size - page_offset, new_content.size());
+      if (start >= end) return;
+      new_content.copy(&page.content[start], end - start, start);
+      if (end == page.content.size()) page.is_unfilled = false;
+    });
+  }
 }
 
 void PageWatch::RecordScan(uint64_t last_record_number, std::optional<PagesByInode> buffers) {

@@ -91,8 +91,9 @@ class PageWatch {
   ChangedPages FindLateStores(InodeId inode, PageRange range);
   // Returns each late store once.
   std::vector<LateStore> TakeLateStores(InodeId inode, PageRange range);
-  // Ignores the late stores that `store` makes to the pages added after `old_version`.
-  void IgnoreLateStores(uint64_t old_version, absl::FunctionRef<void()> store);
+  // Ignores the late stores so far to `size` bytes at `offset`, because the current pages have
+  // them.
+  void IgnoreLateStores(InodeId inode, uint64_t offset, uint64_t size);
 
   // Increases with each record. Read it before a scan for active reads.
   uint64_t last_record_number() const { return record_count_; }

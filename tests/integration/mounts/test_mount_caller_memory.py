@@ -28,21 +28,25 @@ pytestmark = [requires_kernel_stacks, requires_shared_mappings]
 
 PRELUDE = """
 import ctypes, mmap, os, sys, threading
-BUFFER_ADDRESS, MAP_FIXED = 0x2000_0000_0000, 0x10
+BUFFER_ADDRESS, BUFFER_SIZE = 0x2000_0000_0000, 2 * mmap.PAGESIZE
+MAP_FIXED, MREMAP_MAYMOVE_AND_FIXED = 0x10, 3
 libc = ctypes.CDLL(None)
 def map_buffer(flags, descriptor=-1):
-    libc.mmap(ctypes.c_void_p(BUFFER_ADDRESS), mmap.PAGESIZE, mmap.PROT_READ | mmap.PROT_WRITE,
+    libc.mmap(ctypes.c_void_p(BUFFER_ADDRESS), BUFFER_SIZE, mmap.PROT_READ | mmap.PROT_WRITE,
               flags | MAP_FIXED, descriptor, ctypes.c_long(0))
 def wait_for_step():
     os.write(1, b"\\n")
     os.read(0, 1)
 """
 # The mount copies the data of this read itself, because a mapping was written back before it.
-# During the read, a second thread replaces the buffer with a slow file, and then calls execve.
+# During the read, a second thread replaces the buffer with a page of a slow file and one of that
+# mapping, and then calls execve.
 READER = PRELUDE + """
 def replace_buffer_and_execute():
     os.read(0, 1)
     map_buffer(mmap.MAP_PRIVATE, slow_file)
+    libc.mremap(ctypes.byref(ctypes.c_char.from_buffer(mapping)), mmap.PAGESIZE, mmap.PAGESIZE,
+                MREMAP_MAYMOVE_AND_FIXED, ctypes.c_void_p(BUFFER_ADDRESS + mmap.PAGESIZE))
     wait_for_step()
     os.execv(sys.executable, [sys.executable, "-c", sys.argv[2]])
 source, mapped_file = os.open("source", os.O_RDONLY), os.open("mapped", os.O_RDWR)
@@ -53,12 +57,12 @@ mapping.flush()
 map_buffer(mmap.MAP_PRIVATE | mmap.MAP_ANONYMOUS)
 wait_for_step()
 threading.Thread(target=replace_buffer_and_execute).start()
-libc.pread(source, ctypes.c_void_p(BUFFER_ADDRESS), mmap.PAGESIZE, ctypes.c_long(0))
+libc.pread(source, ctypes.c_void_p(BUFFER_ADDRESS), BUFFER_SIZE, ctypes.c_long(0))
 """
 NEXT_PROGRAM = PRELUDE + """
 map_buffer(mmap.MAP_PRIVATE | mmap.MAP_ANONYMOUS)
 wait_for_step()
-print(mmap.PAGESIZE - ctypes.string_at(BUFFER_ADDRESS, mmap.PAGESIZE).count(0))
+print(BUFFER_SIZE - ctypes.string_at(BUFFER_ADDRESS, BUFFER_SIZE).count(0))
 """
 
 
@@ -82,7 +86,7 @@ def test_killed_read_stores_nothing_in_the_next_program(
 ) -> None:
     mount = shared_cluster.mount()
     for name in ("source", "mapped"):
-        (mount / name).write_bytes(b"x" * mmap.PAGESIZE)
+        (mount / name).write_bytes(b"x" * 2 * mmap.PAGESIZE)
     command = [sys.executable, "-c", READER, str(slow_mount / "source"), NEXT_PROGRAM]
     with subprocess.Popen(command, cwd=mount.path, stdin=PIPE, stdout=PIPE, bufsize=0) as reader:
         assert reader.stdin is not None and reader.stdout is not None and reader.stdout.readline()

@@ -40,10 +40,7 @@ TEST_F(CallingThreadTest, AbortedConnectionEndsEveryAccess) {
   callers_.device = descriptors[1];
   FakeRequest request(callers_, getpid());
   std::string memory = "-";
-  const auto find_buffers = [&](CallerInspector&, pid_t) {
-    return std::vector{iovec{memory.data(), 1}};
-  };
-  EXPECT_FALSE(simulator_.Run(request.StoreInMemory(Bytes::Copy("x"), find_buffers)));
+  EXPECT_FALSE(simulator_.Run(request.StoreInMemory(Bytes::Copy("x"), {iovec{memory.data(), 1}})));
   EXPECT_EQ(memory, "-");
   EXPECT_EQ(simulator_.Run(request.InspectMemory(ReturnTrue)), std::nullopt);
   close(descriptors[1]);

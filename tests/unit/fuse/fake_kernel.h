@@ -229,7 +229,8 @@ class FakeMount final : KernelChannel, MappingScanner, KernelCacheObserver {
       absl::flat_hash_set<pid_t> /*known_processes*/) override {
     co_return PagesByInode();
   }
-  Task<> FindMappingProcesses(KernelNode /*node*/, std::function<void(pid_t)> /*handle*/) override {
+  Task<> FindMappingProcesses(KernelNode /*node*/,
+                              std::function<void(ProcessIdentity)> /*handle*/) override {
     co_return;
   }
 

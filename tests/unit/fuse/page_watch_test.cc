@@ -109,10 +109,17 @@ TEST_F(PageWatchTest, TruncationDiscardsLateStoresBeyondTheSize) {
 }
 
 TEST_F(PageWatchTest, IgnoresOnlyTheGivenStores) {
-  const auto first_page = WriteBackPage(0);
+  WriteBackPage(0)->front() = 'b';
   WriteBackPage(1)->front() = 'a';
-  watch_.IgnoreLateStores(/*old_version=*/0, [&] { first_page->front() = 'b'; });
+  watch_.IgnoreLateStores(kInode, /*offset=*/0, /*size=*/1);
   EXPECT_EQ(watch_.FindLateStores(kInode, kAllPages).dropped, PageSet(GetPageRange(kPageSize, 1)));
+}
+
+TEST_F(PageWatchTest, KeepsAConcurrentStoreBesideTheIgnoredBytes) {
+  WriteBackPage(0)->replace(0, 4, "abcd");
+  watch_.IgnoreLateStores(InodeId{2}, /*offset=*/0, kPageSize);
+  watch_.IgnoreLateStores(kInode, /*offset=*/1, /*size=*/2);
+  EXPECT_EQ(MergeInto("...."), "a..d");
 }
 
 TEST_F(PageWatchTest, FilledPagesDoNotDisplaceAnUnfilledOne) {

@@ -5,6 +5,7 @@
 #include <csignal>
 
 #include "fuse/caller/caller_inspector.h"
+#include "fuse/pages/mapping_processes.h"
 
 namespace epochfs::fuse {
 namespace {
@@ -32,6 +33,17 @@ TEST(PendingSignalsTest, EachUnhandledSignalThatEndsAProcessIsFatal) {
     EXPECT_TRUE(IsFatal(signal_number)) << signal_number;
   for (const int signal_number : {SIGUSR2, SIGCHLD, SIGTSTP, SIGSTOP, SIGWINCH})
     EXPECT_FALSE(IsFatal(signal_number)) << signal_number;
+}
+
+TEST(PendingSignalsTest, SignalForAnEarlierProcessWithTheSameIdIsNotSent) {
+  const pid_t child_id = fork();
+  while (child_id == 0) pause();
+  const ProcessIdentity child = ProcessIdentity::Read(child_id).value();
+  ProcessIdentity{child_id, child.inode_number + 1}.SendSignal(SIGKILL);
+  child.SendSignal(SIGTERM);
+  int status = 0;
+  waitpid(child_id, &status, 0);
+  EXPECT_EQ(WTERMSIG(status), SIGTERM);
 }
 
 }  // namespace
