@@ -12,6 +12,6 @@ While no checkpoint fits, extents that have almost no data of their own are not 
 garbage, so a cluster that 0.3.0 has stopped serves again after the upgrade, and deletions then free it.
 
 **Tests.** `HolesInClonesStopBeforeTheReserves`, `SmallHolesBesideASnapshotStopBeforeTheReserves`,
-`FullMetadataPoolAdmitsAHoleOnlyIfItFreesDataOrAddsNoExtent`, `RemovalOfFragmentedClonesLeavesTheJournalWritableWithoutACheckpoint`.
+`FullMetadataPoolAdmitsAHoleOnlyIfItFreesDataOrAddsNoExtent`, `FragmentedCloneTest`.
 
 **Cost.** Such holes get `ENOSPC` while the `metadata` pool is full.

@@ -1,5 +1,6 @@
 #include "metadata/files/extent_purger.h"
 
+#include "metadata/files/space_effects.h"
 #include "metadata/tables/extent_table.h"
 #include "shard/keys.h"
 #include "stream/extent_map.h"
@@ -111,8 +112,6 @@ Status ExtentPurger::PurgePage(Transaction& transaction, InodeId inode_id) {
   ASSIGN_OR_RETURN(auto inode, inodes_.Find(transaction, inode_id, LockMode::kNone));
   // After a truncation to 0, the deletion queue has the whole partition.
   if (inode && inode->content().has_removed_range()) {
-    transaction.DeclareDataRemoval();
-    RETURN_IF_ERROR(transaction.ReserveSpace());
     pb::FileContent& content = *inode->mutable_content();
     pb::OffsetRange range = content.removed_range();
     content.clear_removed_range();
@@ -120,6 +119,7 @@ Status ExtentPurger::PurgePage(Transaction& transaction, InodeId inode_id) {
                      ListExtents(transaction, content, range.begin_offset(), range.end_offset(),
                                  kExtentsPerTransaction));
     SegmentLedger ledger(transaction, content, inode_id);
+    RETURN_IF_ERROR(ReserveExtentRemoval(transaction, ledger, extents));
     for (const pb::Extent& extent : extents) {
       RETURN_IF_ERROR(ledger.RemoveReference(extent));
       DeleteExtent(transaction, content, extent);

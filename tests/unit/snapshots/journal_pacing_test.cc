@@ -1,5 +1,4 @@
 // Changes that cannot be refused must not outrun the checkpoints of a shard on full nodes.
-#include "base/metrics.h"
 #include "support/checkpoint_reserve.h"
 #include "unit/snapshots/space_fixture.h"
 
@@ -33,10 +32,6 @@ class JournalPacingTest : public testing::Test, public SpaceFixture {
     simulator().RunFor(1min);
     ASSERT_OK(RunTask(admin().CreateSnapshot("s")));
     FillPool();
-  }
-
-  static double GetJournalBytes() {
-    return GetMetricTotals().at("epochfs_shard_journal_bytes_total");
   }
 
   // No checkpoint commits during an outage of the map service.

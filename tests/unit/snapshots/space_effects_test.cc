@@ -105,29 +105,44 @@ TEST_F(SpaceEffectsTest, HolesInClonesStopBeforeTheReserves) {
   ExpectReadsAndDeletions();
 }
 
-// The deletion of the extents would journal more than the nodes have left.
-TEST_F(SpaceEffectsTest, RemovalOfFragmentedClonesLeavesTheJournalWritableWithoutACheckpoint) {
-  WriteContent("/a/source", std::string(kMiB, 'x'));
-  ASSERT_EQ(RunTask(CloneFile(writer(), "/a/source", "/a/first")), kMiB);  // Prevents a merge.
-  for (uint64_t offset = 1; offset < 1000 * kKiB; offset += kKiB)
-    ExpectSuccess({PunchHole("/a/source", offset, 1)});
-  std::vector<std::string> paths;
-  while (paths.size() < 60) {
-    paths.push_back(fmt::format("/a/clone-{}", paths.size()));
-    ASSERT_EQ(RunTask(CloneFile(writer(), "/a/source", paths.back())), kMiB);
-    simulator().RunFor(1s);
+// The deletion of the clone's 60,000 extents would take twice the reserve for journals.
+class FragmentedCloneTest : public SpaceEffectsTest {
+ protected:
+  void ExpectWritableJournalWithoutCheckpoint(const PathOperation& removal) {
+    WriteContent("/a/source", std::string(kMiB, 'x'));
+    ASSERT_EQ(RunTask(CloneFile(writer(), "/a/source", "/a/first")), kMiB);  // Prevents a merge.
+    for (uint64_t offset = 1; offset < 1000 * kKiB; offset += kKiB)
+      ExpectSuccess({PunchHole("/a/source", offset, 1)});
+    const FileHandle source = RunTask(OpenFileHandle(writer(), "/a/source", O_RDONLY)).value();
+    const FileHandle clone = OpenForWriting("/a/clone");
+    for (uint64_t offset = 0; offset < 60 * kMiB; offset += kMiB) {
+      ASSERT_EQ(RunTask(writer().CloneRange(GetSuperuser(), {source, 0}, {clone, offset}, kMiB)),
+                kMiB);
+      simulator().RunFor(1s);
+    }
+    for (const FileHandle file : {source, clone}) ASSERT_OK(writer().Close(file));
+    WriteContent("/a/kept", "content");
+    simulator().RunFor(1min);
+    StorageTestInstance filler(cluster(), "filler");
+    FillCheckpointReserve(filler);
+    const double initial_bytes = GetJournalBytes();
+    ExpectSuccess({removal});
+    simulator().RunFor(1min);
+    EXPECT_LT(GetJournalBytes() - initial_bytes, 640 * kKiB);
+    ASSERT_EQ(RunTask(ReadFile(cluster().AddClient(), "/a/kept")).value_or(""), "content");
+    RemoveFiles({"/a/kept"});
+    EmptyCheckpointReserve(filler);
+    simulator().RunFor(1min);
+    ExpectAllSpaceReturns();
   }
-  WriteContent("/a/kept", "content");
-  simulator().RunFor(1min);
-  StorageTestInstance filler(cluster(), "filler");
-  FillCheckpointReserve(filler);
-  RemoveFiles(paths);
-  simulator().RunFor(1min);
-  ASSERT_EQ(RunTask(ReadFile(cluster().AddClient(), "/a/kept")).value_or(""), "content");
-  RemoveFiles({"/a/kept"});
-  EmptyCheckpointReserve(filler);
-  simulator().RunFor(1min);
-  ExpectAllSpaceReturns();
+};
+
+TEST_F(FragmentedCloneTest, RemovalLeavesTheJournalWritableWithoutACheckpoint) {
+  ExpectWritableJournalWithoutCheckpoint(UnlinkPath("/a/clone"));
+}
+
+TEST_F(FragmentedCloneTest, TruncationLeavesTheJournalWritableWithoutACheckpoint) {
+  ExpectWritableJournalWithoutCheckpoint(SetAttributes("/a/clone", "size: 1"));
 }
 
 TEST_F(SpaceEffectsTest, SmallHolesBesideASnapshotStopBeforeTheReserves) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/metrics.h"
 #include "unit/snapshots/snapshot_fixture.h"
 
 namespace epochfs {
@@ -18,6 +19,10 @@ class SpaceFixture : public SnapshotFixture {
   pb::ClusterStatus GetStatus();
   // Of all replicas and fragments of file data.
   uint64_t GetRawBytes() { return GetStatus().pool_raw_bytes(ToInteger(PoolId::kData)); }
+  // Of all writes to the journals so far.
+  static double GetJournalBytes() {
+    return GetMetricTotals().at("epochfs_shard_journal_bytes_total");
+  }
 
   void SetQuota(uint64_t quota_bytes);
   // Codes the existing files of kFileSize now, and later ones after the delay. Those of FillPool
