@@ -17,10 +17,13 @@ The mount kept one descriptor for each such file, and one pidfd for each process
 
 | Descriptors | Bound, as a part of the limit |
 | --- | --- |
-| Hidden inodes and cached files in `/proc` | Kept only if their number is in the first quarter. Otherwise each use opens them again |
+| Hidden inodes and cached files in `/proc` | Kept only if their number is in the first eighth. Otherwise each use opens them again |
 | Hidden inodes that are opened again for a writeback | 1/32 at once |
-| Watched pages, each range with up to two descriptors | 1/16 for each of three kinds, and 1/4 for active direct reads |
+| Watched pages, each range with up to two descriptors | 1/16 for each of three kinds, and 1/8 for active direct reads |
 | Processes to signal | None. The inode number of a pidfd is unique since Linux 6.9, so a signal opens a new one and compares it |
+
+That is 25/32 in all. The first version had a quarter each for the caches and the direct reads. An independent test, by a model, showed that this sum exceeded the limit,
+and that the reads of `status` and `limits` still failed then.
 
 **A lack of descriptors changes no result.** After `EMFILE`, a read or listing in `/proc` and a signal are repeated on a thread with an empty descriptor table
 (`close_range` with `CLOSE_RANGE_UNSHARE`). The open of a hidden inode, and that of a node for a refresh of its attributes, wait.
@@ -31,9 +34,9 @@ number that a closed spare descriptor frees. An error from each inspection would
 ## Cost
 
 Beyond the budget, an unlock, `close` or writeback of a mapped file opens its hidden inode first, and an inspection opens its file in `/proc` each time.
-Below a hard limit of 32,768, the mount watches half as many ranges as before. A page read of a writable file makes three more system calls.
+Below a hard limit of 32,768, the mount watches half as many ranges as before, and at any limit half as many buffers of active direct reads. A page read of a writable file makes three more system calls.
 
 **What remains.** If descriptors run out for another reason, such as a limit that is lowered while the mount runs, pages that are written back meanwhile are not watched for
-direct reads, and the path walk after a remote move of a directory fails.
+direct reads, and an io_uring call whose queue the mount must read is refused.
 
 **Tests.** `tests/integration/mounts/test_mount_descriptor_limit.py`. Each failed before.

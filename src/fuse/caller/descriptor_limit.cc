@@ -32,7 +32,7 @@ void* RunIsolatedCall(void* argument) {
 size_t GetDescriptorLimit() { return sysconf(_SC_OPEN_MAX); }
 
 bool MayCacheDescriptor(const FileDescriptor& file) {
-  return file.is_valid() && std::cmp_less(file.get(), GetDescriptorLimit() / 4);
+  return file.is_valid() && std::cmp_less(file.get(), GetDescriptorLimit() / 8);
 }
 
 // Waiting for a free descriptor instead could deadlock, because the event loop closes most of them.

@@ -15,7 +15,7 @@ namespace epochfs::fuse {
 size_t GetDescriptorLimit();
 
 // Returns whether a cache may keep `file`, which it could open again. Linux allocates the lowest
-// free number, so all such caches together get at most a quarter of the limit.
+// free number, so all such caches together get at most an eighth of the limit.
 bool MayCacheDescriptor(const FileDescriptor& file);
 
 // Runs `function`. If that leaves EMFILE in errno, runs it again on a thread with an empty

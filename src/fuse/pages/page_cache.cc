@@ -28,7 +28,8 @@ constexpr Duration kMinThreadPollInterval = 10us;
 constexpr Duration kMaxThreadPollInterval = 200ms;
 constexpr uint64_t kMaxMergeSize = kMiB;
 
-// Each record takes a descriptor, and can keep one of its hidden inode.
+// Each record takes a descriptor, and can keep one of its hidden inode. So these take at most 5/8
+// of the limit.
 PageWatch::Limits GetWatchLimits() {
   return {.max_record_size = HiddenInode::kMaxReferenceSize,
           .max_record_count = std::min<size_t>(GetDescriptorLimit() / 16, 2048),
@@ -36,7 +37,7 @@ PageWatch::Limits GetWatchLimits() {
           .max_filled_size = 16 * kMiB,
           .max_unfilled_size = 64 * kMiB,
           .max_reload_count = 64,
-          .max_pinned_record_count = GetDescriptorLimit() / 4};
+          .max_pinned_record_count = GetDescriptorLimit() / 8};
 }
 
 Task<> WaitForEvent(std::shared_ptr<Event> event) { co_await event->Wait(); }
