@@ -25,7 +25,9 @@ from mappings.test_mount_pinned_pages import (
 )
 from mounts.test_mount_eviction import (
     STORE_WITHOUT_LOAD,
+    WAIT_FOR_SIGNAL,
     block_next_scan,
+    evict_mount,
     evict_mount_with_store,
     mount_with_blockable_scans,
     start_mapper,
@@ -160,3 +162,22 @@ def test_read_only_mapping_of_a_writable_sparse_file_loads_at_the_quota(cluster:
     command = ["prlimit", "--core=0", sys.executable, "-c", f"import mmap, os; assert {expression}"]
     with open(mount / "file", "r+b"):
         assert subprocess.run(command, cwd=mount.path).returncode == 0
+
+
+@pytest.mark.xfail(reason="each process that loads a page counts as a user", raises=AssertionError)
+def test_debugger_gets_no_sigbus_for_a_lost_store(cluster: Cluster) -> None:
+    mount = cluster.mount()
+    (mount / "file").write_bytes(b"\0")
+    with start_mapper(mount / "file", -signal.SIGBUS) as run_statement:
+        assert run_statement("import ctypes; mapping = mmap.mmap(descriptor, 0)")
+        assert run_statement(
+            "address = ctypes.addressof(ctypes.c_char.from_buffer(mapping)); "
+            "open(sys.argv[1] + '.target', 'w').write(f'{os.getpid()} {address}')"
+        )
+        process_id, address = (mount / "file.target").read_text().split()
+        with start_mapper(Path(f"/proc/{process_id}/mem"), 0) as run_debugger:
+            assert run_debugger(f"os.pread(descriptor, 1, {address})")
+            assert run_statement("mapping[0]")
+            evict_mount(cluster, mount, lambda: run_statement("mapping[0] = 1"))
+            assert not run_statement(WAIT_FOR_SIGNAL)
+            (mount / "file.target").unlink()  # Follows the mount's last signal.
