@@ -10,7 +10,7 @@ of the journal and the feed follow, counted all nodes. So the journal used up it
 
 **Fix.** All three take a pool's nodes from `ClusterMap::ListPoolNodes`.
 
-**Test.** `FullFlagTest.MetadataPoolOnSsdsHasNoSpaceOnOtherNodes`. **Cost.** Earlier checkpoints if the SSD nodes are very small.
+**Test.** `FullFlagTest.MetadataPoolOnSsdsIsFullOnlyOnceOtherNodesAre`. **Cost.** Earlier checkpoints if the SSD nodes are very small.
 
 ## A returning SSD node
 
@@ -23,8 +23,6 @@ after everything was deleted.
 **Fix.** The leader sets `exceeds_ssd_space` on the metadata pool while its groups outside the SSDs hold more than half of the SSDs' free space.
 The metadata and feed pools then use all nodes. The flag clears at a sixth: each switch retires the other class's groups, and the upload of
 a checkpoint takes twice its size from that space before its source is deleted. The rule needs no history, so it also ends an existing outage.
-
-A pool that is entirely on SSDs still gives `ENOSPC` when they are full. It can then be emptied, because they have its checkpoint reserve.
 
 **Tests.** `test_device_classes.py` fails without the fix. `SsdSpaceTest` covers both directions.
 

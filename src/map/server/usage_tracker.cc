@@ -265,7 +265,19 @@ bool UsageTracker::UpdateSsdSpaceFlag(MapEditor& editor) const {
   const uint64_t required_bytes = GetMetadataBytesOutsideSsds() *
                                   (was_exceeded ? kSsdSpaceFactorToReturn : kSsdSpaceFactorToStay);
   const uint64_t available_bytes = GetReplicatedCapacity(domain_bytes);
-  const bool is_exceeded = required_bytes > available_bytes;
+  // The part that is already on the SSD nodes can outgrow them too.
+  const auto count_domains = [&](bool is_ssd, bool is_full) {
+    return CountFailureDomains(map, [&](const pb::NodeInfo& node) {
+      return IsSsdNode(node) == is_ssd && node.is_up() && node.membership() == pb::NodeInfo::IN &&
+             GetReport(NodeId{node.node_id()}).is_namespace_full() == is_full &&
+             (is_ssd || !node.is_full());
+    });
+  };
+  const bool has_outgrown_ssds =
+      count_domains(/*is_ssd=*/true, /*is_full=*/true) > 0 &&
+      count_domains(/*is_ssd=*/true, /*is_full=*/false) < kReplicaCount &&
+      count_domains(/*is_ssd=*/false, /*is_full=*/false) >= kReplicaCount;
+  const bool is_exceeded = required_bytes > available_bytes || has_outgrown_ssds;
   if (is_exceeded == was_exceeded) return false;
   LOG(kInfo, "the metadata pool {} the SSD nodes: required_bytes={} available_bytes={}",
       is_exceeded ? "does not fit on" : "fits on", required_bytes, available_bytes);
@@ -301,7 +313,15 @@ bool UsageTracker::AreNodesExhausted(const ClusterMap& map, PoolId pool_id) cons
     if (pool_id != PoolId::kMetadata || !GetReport(NodeId{node->node_id()}).is_namespace_full())
       writable_domains.insert(node->failure_domain());
   }
-  return writable_domains.size() < kReplicaCount &&
+  // Outgrown SSD nodes are in many groups, and nodes with space that share none take no checkpoint.
+  const auto is_group_full = [&](const ReplicaGroup& group) {
+    return group.is_retired || std::ranges::any_of(group.node_ids, [&](NodeId node_id) {
+             return GetReport(node_id).is_namespace_full();
+           });
+  };
+  const bool are_groups_full = map.pool(pool_id).exceeds_ssd_space() &&
+                               std::ranges::all_of(map.groups(pool_id), is_group_full);
+  return (writable_domains.size() < kReplicaCount || are_groups_full) &&
          CountFailureDomains(map, is_in_service) >= kReplicaCount;
 }
 

@@ -85,18 +85,26 @@ TEST_F(FullFlagTest, FullMetadataPoolKeepsItsGroupsWritable) {
   EXPECT_FALSE(map().pool(PoolId::kMetadata).is_full());
 }
 
-TEST_F(FullFlagTest, MetadataPoolOnSsdsHasNoSpaceOnOtherNodes) {
+TEST_F(FullFlagTest, MetadataPoolOnSsdsIsFullOnlyOnceOtherNodesAre) {
   AddStorageNodes(5);
   for (const char* name : {"s7", "s8", "s9", "s10", "s11"}) GetServer(name).device_class = "ssd";
-  for (const char* name : {"s7", "s8", "s9"}) {
-    EXPECT_FALSE(map().pool(PoolId::kMetadata).is_full());
+  simulator.RunFor(5s);
+  EXPECT_EQ(map().ComputePoolCapacity(PoolId::kMetadata), 5 * (kGiB / kReplicaCount));
+  EXPECT_EQ(map().ComputePoolCapacity(PoolId::kFeed), 5 * (kGiB / kReplicaCount));
+  EXPECT_EQ(map().ComputePoolCapacity(PoolId::kData), 11 * (kGiB / kReplicaCount));
+  const auto has_space = [&](NodeId node_id) {
+    return !GetServer(map().FindNode(node_id)->name()).is_namespace_full;
+  };
+  // The pool is flagged exactly if no group can take a checkpoint.
+  for (const char* name : {"s7", "s8", "s9", "s1", "s2", "s3", "s4", "s5", "s6"}) {
+    const bool has_group = std::ranges::any_of(map().groups(PoolId::kMetadata), [&](auto& group) {
+      return map().IsGroupWritable(group) && std::ranges::all_of(group.node_ids, has_space);
+    });
+    EXPECT_EQ(map().pool(PoolId::kMetadata).is_full(), !has_group) << "next_full_node=" << name;
     GetServer(name).is_namespace_full = true;
     simulator.RunFor(5s);
   }
   EXPECT_TRUE(map().pool(PoolId::kMetadata).is_full());
-  EXPECT_EQ(map().ComputePoolCapacity(PoolId::kMetadata), 5 * (kGiB / kReplicaCount));
-  EXPECT_EQ(map().ComputePoolCapacity(PoolId::kFeed), 5 * (kGiB / kReplicaCount));
-  EXPECT_EQ(map().ComputePoolCapacity(PoolId::kData), 11 * (kGiB / kReplicaCount));
 }
 
 TEST_F(FullFlagTest, GroupIsCreatedForTheLastThreeNodesWithSpace) {

@@ -35,6 +35,15 @@ TEST_F(SsdSpaceTest, SmallPoolMovesToSsds) {
   EXPECT_TRUE(IsPoolOnSsds(PoolId::kFeed));
 }
 
+TEST_F(SsdSpaceTest, PoolThatFillsTheSsdsContinuesOnOtherNodes) {
+  AddSsdNodesBesideMetadata(0);
+  ASSERT_TRUE(IsPoolOnSsds(PoolId::kMetadata));
+  for (const char* name : {"s4", "s5", "s6"}) GetServer(name).is_namespace_full = true;
+  simulator.RunFor(5s);
+  EXPECT_FALSE(map().pool(PoolId::kMetadata).is_full());
+  EXPECT_FALSE(IsPoolOnSsds(PoolId::kMetadata));
+}
+
 TEST_F(SsdSpaceTest, LargePoolMovesToSsdsOnlyAfterItHasShrunk) {
   AddSsdNodesBesideMetadata(kGiB);
   EXPECT_FALSE(IsPoolOnSsds(PoolId::kMetadata));
