@@ -63,7 +63,7 @@ class MapFollower {
   // Calls are coalesced.
   void Refresh();
   // Call it when that metadata server or storage node is late, or has failed a call. It only
-  // notifies the observer, which is the SilenceReporter of a process that is no server.
+  // notifies the observer, which is a SilenceReporter, or a metadata server's LinkMonitor.
   void ReportLateServer(const std::string& server_name) const {
     if (late_server_observer_) late_server_observer_(server_name);
   }
