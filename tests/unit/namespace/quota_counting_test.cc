@@ -90,7 +90,8 @@ class QuotaChangeTest : public testing::Test {
   }
 
   // With an idle server, a failover would also move the other shard, and so end its allowance.
-  NamespaceFixture fixture_{{.shard_count = 2, .metadata_server_count = 2}, {}, /*seed=*/1, /*client_count=*/1};
+  NamespaceFixture fixture_{
+      {.shard_count = 2, .metadata_server_count = 2}, {}, /*seed=*/1, /*client_count=*/1};
   Simulator& simulator_ = fixture_.simulator();
   SimulatedProcess& driver_ = simulator_.driver();
   std::string deep_path_ = "/a";  // It is counted after the first allowances have been divided.
@@ -116,9 +117,10 @@ TEST_F(QuotaChangeTest, NoAllowanceOutlivesAnInterruptedReduction) {
   request.set_quota_id(fixture_.GetAttributes("/a").inode());
   request.set_file_limit(1);
   ConnectionPool pool(driver_, MapServiceFixture::GetKeyring(Role::kAdmin));
-  ASSERT_FALSE(simulator_.Run(driver_.RunWithTimeout(
-      CallShard(RpcClient(pool), fixture_.cluster().follower(), kQuotaAuthorityShard, kSetQuota, request),
-      100ms)));
+  ASSERT_FALSE(simulator_.Run(
+      driver_.RunWithTimeout(CallShard(RpcClient(pool), fixture_.cluster().follower(),
+                                       kQuotaAuthorityShard, kSetQuota, request),
+                             100ms)));
   simulator_.RunFor(10s);
   ASSERT_EQ(CallAsAdmin(fixture_, kListQuotas).value().entries(0).quota().file_limit(), 1);
   EXPECT_ERROR(CreateFile("/a/b/excess"), ErrorCode::kQuotaExceeded);
@@ -135,7 +137,8 @@ TEST_F(QuotaChangeTest, NoReservationOutlivesTheCount) {
     while (co_await append_byte()) co_await driver_.Sleep(1ms);
   });
   SetQuota(fixture_, "/a", /*byte_limit=*/kMiB, kNoQuotaLimit);
-  ASSERT_EQ(CallAsAdmin(fixture_, kListQuotas).value().entries(0).quota().state(), pb::Quota::ACTIVE);
+  ASSERT_EQ(CallAsAdmin(fixture_, kListQuotas).value().entries(0).quota().state(),
+            pb::Quota::ACTIVE);
   EXPECT_ERROR(simulator_.Run(append_byte()), ErrorCode::kQuotaExceeded);
 }
 
