@@ -1,6 +1,7 @@
 """Open limits of quotas. See journal/bugs/unlink-beside-a-dead-client.md."""
 
 import os
+import subprocess
 from collections.abc import Callable
 from pathlib import Path
 
@@ -22,3 +23,30 @@ def test_file_that_a_dead_client_cached_frees_quota_in_a_map_outage(
     dead_mount.kill()
     (mount / "old").unlink()
     (mount / "new").write_bytes(data)
+
+
+@pytest.mark.xfail(reason="rename gives EXDEV, so mv copies the file", raises=AssertionError)
+def test_move_between_quotas_keeps_the_later_writes(
+    shared_cluster: Cluster, mounted_directories: tuple[Path, Path]
+) -> None:
+    directory = mounted_directories[0]
+    for name in "source", "target":
+        (directory / name).mkdir()
+        shared_cluster.run("quota", "set", f"/{directory.name}/{name}", "--bytes", "1MiB")
+    with open(directory / "source/file", "wb", 0) as file:
+        subprocess.run(["mv", directory / "source/file", directory / "target"], check=True)
+        file.write(b"later")
+    assert (directory / "target/file").read_bytes() == b"later"
+
+
+# Not strict: the reservation of the open file can end before the other write.
+@pytest.mark.xfail(reason="an open file reserves quota", raises=OSError, strict=False)
+def test_quota_is_usable_in_full_beside_an_open_file(
+    shared_cluster: Cluster, mounted_directories: tuple[Path, Path]
+) -> None:
+    first, second = mounted_directories
+    limit = 16 << 20
+    shared_cluster.run("quota", "set", f"/{first.name}", "--bytes", limit)
+    with open(first / "open", "wb", 0) as file:
+        file.write(b"x")
+        (second / "large").write_bytes(bytes(limit - 1))

@@ -1,14 +1,20 @@
 """Open limits of full pools. See journal/bugs/space-open-limits.md."""
 
 import os
+import shutil
+import subprocess
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack
 
 import pytest
 
 import epochfs
-from harness import Cluster
+from cluster_map.test_cluster_identity import MINIMAL_CLUSTER_OPTIONS
+from harness import Cluster, wait_until
+from harness.program import DeferredCommand
+from storage.test_lowered_quota import restart_with_quota
 from storage.test_recovery_on_full_nodes import check_files_of_dead_writer
-from storage.test_space_reclamation import CREATE_FLAGS, MIB, try_write_file
+from storage.test_space_reclamation import CREATE_FLAGS, MIB, get_used_bytes, try_write_file
 
 
 # Not strict: placement is random, and a slow writer commits most writes before it dies.
@@ -48,3 +54,44 @@ def test_changes_continue_during_a_long_map_outage(unstarted_cluster: Cluster) -
                 change.result(timeout=15)
         finally:
             cluster.start_nodes(*map_names)
+
+
+@pytest.mark.long_scenario
+@pytest.mark.xfail(reason="compaction skips a segment that was shared", raises=TimeoutError)
+def test_clone_keeps_only_its_own_size(unstarted_cluster: Cluster) -> None:
+    cluster = unstarted_cluster
+    cluster.start_all(*MINIMAL_CLUSTER_OPTIONS)
+    mount, size = cluster.mount(), 4 * MIB
+    (mount / "source").write_bytes(bytes(3 * size))
+    with open(mount / "source", "rb") as source, open(mount / "clone", "wb") as clone:
+        assert os.copy_file_range(source.fileno(), clone.fileno(), size) == size
+    wait_until(lambda: get_used_bytes(cluster) >= 3 * size, "the pool counts the source")
+    (mount / "source").unlink()
+    wait_until(lambda: get_used_bytes(cluster) < 2 * size, "the space is free", timeout_s=30)
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="mounting a tmpfs requires root")
+@pytest.mark.xfail(reason="the node takes it for a lowered quota", raises=AssertionError)
+def test_full_node_starts_on_a_file_system_that_reports_a_smaller_size(
+    unstarted_cluster: Cluster,
+) -> None:
+    cluster = unstarted_cluster
+    cluster.start_all(*MINIMAL_CLUSTER_OPTIONS, "--storage-quota", "128MiB")
+    directory = cluster.get_node("storage-0").data_directory
+    cluster.kill_nodes("storage-0")
+    original_directory = directory.rename(directory.with_name("original"))
+    directory.mkdir()
+    with ExitStack() as cleanup:
+        subprocess.run(["mount", "-t", "tmpfs", "-o", "size=96m", "tmpfs", directory], check=True)
+        cleanup.callback(DeferredCommand("umount", "--lazy", directory).run)
+        shutil.copytree(original_directory, directory, dirs_exist_ok=True)
+        cluster.start_nodes("storage-0")
+        cluster.wait_until_healthy()
+        with epochfs.Client(cluster.config_path) as client:
+            while try_write_file(client, f"/{os.urandom(8).hex()}", bytes(MIB)):
+                pass
+        cluster.pause_nodes("storage-0")
+        size = shutil.disk_usage(directory).used + 4 * MIB
+        subprocess.run(["mount", "-o", f"remount,size={size}", directory], check=True)
+        cluster.resume_nodes("storage-0")
+        assert restart_with_quota(cluster, previous_mib=128, quota_mib=128)
