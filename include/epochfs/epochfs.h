@@ -142,7 +142,8 @@ typedef void (*epochfs_completion)(void* context, int64_t result);
 // `buffer` must stay valid until `completion` runs.
 void epochfs_read_async(epochfs_client* client, int64_t file, void* buffer, size_t length,
                         uint64_t offset, epochfs_completion completion, void* context);
-// Copies `data` before it returns. A later unlock, also that of epochfs_close, waits for the write.
+// Copies `data` before it returns. A later unlock or epochfs_close of `file` keeps its locks until
+// the write has ended. Before unlocking another handle, wait for `completion`.
 void epochfs_write_async(epochfs_client* client, int64_t file, const void* data, size_t length,
                          uint64_t offset, epochfs_completion completion, void* context);
 

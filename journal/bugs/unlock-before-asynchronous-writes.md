@@ -6,6 +6,9 @@
 
 **Cause.** An unlock waited only for the changes of killed or interrupted callers.
 
-**Fix.** An asynchronous write counts as such a change, because its caller has returned too.
+**Fix.** An unlock also waits for the earlier asynchronous writes of its own handle, as an open file description lock does on Linux.
 
-**Cost.** An unlock waits for the client's earlier asynchronous writes to any file. **Test.** `test_unlock_waits_for_asynchronous_writes`.
+The first fix counted them as abandoned changes, for which every unlock of the client waits. An independent test of it, by a model, then saw a shared lock of an unrelated
+file wait 12 s for a write that waited for a paused client.
+
+**Cost.** None. **Tests.** `test_unlock_waits_for_asynchronous_writes` and `test_waiting_asynchronous_write_delays_no_lock_of_another_file`.

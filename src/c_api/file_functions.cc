@@ -182,8 +182,7 @@ void epochfs_read_async(epochfs_client* client, int64_t file, void* buffer, size
 void epochfs_write_async(epochfs_client* client, int64_t file, const void* data, size_t length,
                          uint64_t offset, epochfs_completion completion, void* context) {
   client->executor.Start([=, bytes = CopyBuffer(data, length)]() -> Task<> {
-    // Its caller has returned and may unlock next, as after an interrupted write.
-    const PendingOperations::Guard pending_write = client->core->RecordAbandonedMutation();
+    const auto pending_write = client->core->RecordAsynchronousWrite(ToHandle(file));
     RunCompletion(completion, context, co_await WriteBytes(client, file, bytes, offset));
   });
 }

@@ -443,6 +443,10 @@ PendingOperations::Guard Client::RecordAbandonedMutation() {
   return supervisor_->abandoned_mutations().Add();
 }
 
+PendingOperations::Guard Client::RecordAsynchronousWrite(FileHandle file) {
+  return supervisor_->abandoned_mutations().AddForHandle(file);
+}
+
 Task<Status> Client::WaitForLock(FileHandle file, const pb::FileLock& lock, uint64_t wait_id) {
   const auto wait = [&](ClientInstance& instance, const FilePointer& open_file) {
     return WaitForLockRelease(instance, open_file, lock, wait_id);

@@ -203,6 +203,8 @@ class Client {
   Task<Status> SetLock(FileHandle file, const pb::FileLock& lock);
   // For a mutation that continues after the end of its caller. Later unlocks wait for the guard.
   PendingOperations::Guard RecordAbandonedMutation();
+  // The same for an asynchronous write, but only the unlocks through `file` wait.
+  PendingOperations::Guard RecordAsynchronousWrite(FileHandle file);
   // Waits until `lock` has no conflict. Changes nothing, so an interrupt may cancel it.
   // With a random `wait_id`, it fails with kDeadlock in a cycle of such waits on one shard.
   Task<Status> WaitForLock(FileHandle file, const pb::FileLock& lock, uint64_t wait_id = 0);

@@ -106,7 +106,7 @@ Task<Status> SetFileLock(InstanceSupervisor& supervisor, FileHandle handle, pb::
     owner->credentials = file->opener();
     if (lock.pid() == 0) lock.set_pid(supervisor.options().process_id);
   }
-  Task<> earlier_mutations = supervisor.abandoned_mutations().WaitForEarlier();
+  Task<> earlier_mutations = supervisor.abandoned_mutations().WaitForEarlier(handle);
   const Semaphore::Permit permit = co_await owner->file_mutex->Acquire();
   if (lock.type() != pb::FileLock::EXCLUSIVE) co_await std::move(earlier_mutations);
   if (TryChangeLocally(supervisor, owner, handle, lock)) co_return {};

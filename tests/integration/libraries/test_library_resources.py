@@ -81,6 +81,23 @@ def test_unlock_waits_for_asynchronous_writes(shared_cluster: Cluster, should_cl
         assert list(completions.results.queue) == [0] * write_count
 
 
+def test_waiting_asynchronous_write_delays_no_lock_of_another_file(cluster: Cluster) -> None:
+    mount, completions, buffer = cluster.mount(), Completions(), ctypes.create_string_buffer(1)
+    with (
+        Client(cluster.config_path) as client,
+        client.open_raw("/locked", os.O_RDWR | os.O_CREAT) as locked_file,
+        client.open_raw("/cached", os.O_RDWR | os.O_CREAT) as cached_file,
+    ):
+        (mount / "cached").stat()
+        mount.pause()
+        start_operation("write", cached_file, ctypes.addressof(buffer), 1, completions)
+        for lock_type in fcntl.F_RDLCK, fcntl.F_UNLCK:
+            locked_file.set_lock(lock_type)
+        is_write_pending = completions.results.empty()
+        mount.resume()
+        assert is_write_pending and completions.results.get() == 0
+
+
 @pytest.mark.parametrize("is_asynchronous", [False, True])
 def test_read_into_a_mapping_that_needs_the_clients_grant(
     shared_cluster: Cluster, mounted_directories: tuple[Path, Path], is_asynchronous: bool
