@@ -17,3 +17,9 @@ large `IORING_OP_WRITE_FIXED` would break programs that work.
 **Cost.** A split io_uring write reads its thread's stack once, and its buffer twice.
 
 **Tests.** In `test_mount_large_io_uring_writes.py`: the linked write, the registered buffer, and the finished entries with `IORING_SETUP_SQE128`.
+
+## A regression of the fix
+
+An independent test of it, by a model, saw 5 of 908 supported writes fail with `EOPNOTSUPP` when another entry of the ring completed meanwhile. That wakes the caller briefly, and
+the kernel shows no stack of a running thread. The stack is now read again until it ends in an entry frame, for at most 100 ms.
+Test: `FindsTheKernelFunctionOfAThreadThatWakesBriefly`.

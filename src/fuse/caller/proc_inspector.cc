@@ -6,6 +6,7 @@
 
 #include <algorithm>
 #include <charconv>
+#include <chrono>
 #include <climits>
 #include <csignal>
 #include <sstream>
@@ -84,6 +85,24 @@ std::optional<SystemCallFields> ParseFields(std::string_view text) {
 // Returns an empty string on failure.
 std::string ReadThreadFile(pid_t thread_id, std::string_view name) {
   return ReadProcFile(fmt::format("/proc/{}/{}", thread_id, name)).value_or("");
+}
+
+// The stack of a thread that is on a CPU is empty or cut short. One that a signal or a completion
+// has woken from its wait for a reply sleeps again within microseconds.
+std::string ReadKernelStack(pid_t thread_id) {
+  constexpr Duration kTimeout = 100ms;
+  constexpr auto kEntryFrames =
+      std::to_array<std::string_view>({"] entry_", "] asm_", "] ret_from_fork"});
+  const auto deadline = std::chrono::steady_clock::now() + kTimeout;
+  while (true) {
+    auto stack = ReadProcFile(fmt::format("/proc/{}/stack", thread_id));
+    if (!stack) return "";
+    const auto has_frame = [&](std::string_view frame) { return stack->contains(frame); };
+    if (std::ranges::any_of(kEntryFrames, has_frame) ||
+        std::chrono::steady_clock::now() >= deadline)
+      return *std::move(stack);
+    sched_yield();
+  }
 }
 
 // Returns the rest of the line after `label`, or an empty string if `text` has no such label.
@@ -193,7 +212,7 @@ class ProcInspector final : public CallerInspector {
   }
 
   bool IsInKernelFunction(pid_t thread_id, std::span<const std::string_view> prefixes) override {
-    const std::string stack = ReadThreadFile(thread_id, "stack");
+    const std::string stack = ReadKernelStack(thread_id);
     return std::ranges::any_of(prefixes, [&](std::string_view prefix) {
       return stack.contains(fmt::format("] {}", prefix));
     });

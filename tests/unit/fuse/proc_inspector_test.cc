@@ -1,6 +1,7 @@
 #include <fcntl.h>
 #include <gtest/gtest.h>
 #include <sys/mman.h>
+#include <sys/socket.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
 #include <unistd.h>
@@ -34,6 +35,34 @@ TEST(ProcInspectorTest, FilePositionFollowsSeeksAndAReusedDescriptor) {
   const FileDescriptor duplicate(dup2(other_file.get(), descriptor));
   EXPECT_EQ(inspector.ReadFilePosition(gettid(), descriptor, first_inode), std::nullopt);
   EXPECT_EQ(inspector.ReadFilePosition(gettid(), descriptor, other_inode), 0U);
+}
+
+// Each chunk wakes the thread, which stays in its call. A running thread's stack is empty.
+TEST(ProcInspectorTest, FindsTheKernelFunctionOfAThreadThatWakesBriefly) {
+  if (geteuid() != 0) GTEST_SKIP() << "reading a kernel stack requires root";
+  constexpr size_t kChunkCount = 1000;
+  const std::string chunk(size_t{64} << 10, 'x');
+  constexpr std::array<std::string_view, 1> kPrefixes{"unix_stream_"};
+  std::array<int, 2> descriptors{};
+  ASSERT_EQ(socketpair(AF_UNIX, SOCK_STREAM, 0, descriptors.data()), 0);
+  const FileDescriptor reader(descriptors[0]);
+  std::promise<pid_t> started;
+  const std::jthread thread([&] {
+    std::vector<char> buffer((kChunkCount + 1) * chunk.size());
+    started.set_value(gettid());
+    recv(reader.get(), buffer.data(), buffer.size(), MSG_WAITALL);
+  });
+  const FileDescriptor writer(descriptors[1]);  // Its close ends the thread.
+  const pid_t thread_id = started.get_future().get();
+  while (!GetProcInspector().IsInKernelFunction(thread_id, kPrefixes)) std::this_thread::yield();
+  size_t miss_count = 0;
+  for (size_t index = 0; index < kChunkCount; ++index) {
+    ASSERT_EQ(write(writer.get(), chunk.data(), chunk.size()), chunk.size());
+    for (int repetition = 0; repetition < 10; ++repetition) {
+      if (!GetProcInspector().IsInKernelFunction(thread_id, kPrefixes)) ++miss_count;
+    }
+  }
+  EXPECT_EQ(miss_count, 0);
 }
 
 TEST(ProcInspectorTest, ReadsTheCallOfABlockedThread) {
