@@ -20,3 +20,12 @@ It drops changed files from that list before the transfer, so a failed run leave
 A backup lists the snapshot twice, and transfers a file again after a `chmod`.
 
 **Tests.** `test_restore_replaces_a_file_with_equal_size_and_mtime`, `test_repeated_copy_reads_only_files_that_have_changed` and `test_backup_script_transfers_exactly_the_changed_files`.
+
+## Two regressions of the fix
+
+An independent test of it, by a model, found both.
+
+- The comparison opened the copy with `O_NOATIME`, which only its owner may. So a user's restore in place replaced every colleague's unchanged file, and took its ownership. The flag is now
+  set afterwards, and may fail. Test: `test_ordinary_user_keeps_the_equal_file_of_another`.
+- The script copied before it deleted, so a renamed directory filled the destination, and every later run failed. It now deletes first, which costs a third walk.
+  Test: `test_backup_script_deletes_before_it_copies`.

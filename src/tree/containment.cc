@@ -96,6 +96,7 @@ bool HasDescendant(const HostFile& start, const HostFile& descendant, DirectoryC
 bool IsSameFile(const HostFile& first, const HostFile& second) {
   if (first.status.st_ino != second.status.st_ino) return false;
   if (first.status.st_dev == second.status.st_dev) return true;
+  if (!MayBeOnTwoMountsOfOneFileSystem(first, second)) return false;
   const auto earlier_time = ReadChangeTime(first);
   const auto time = ReadChangeTime(second);
   return earlier_time <= time && time <= ReadChangeTime(first);

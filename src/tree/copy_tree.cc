@@ -25,7 +25,8 @@ constexpr uint32_t kThreadsPerDirectory = 16;
 
 using InodeKey = std::tuple<dev_t, ino_t, int64_t, int64_t>;
 
-// A new file can reuse the number of a removed one, but has a later birth time and ctime.
+// A new file can reuse the number of a removed one, but has a later birth time. That is 0 if the
+// file system reports none.
 InodeKey ReadInodeKey(const HostFile& file) {
   const struct stat& status = file.status;
   struct statx birth = {};
@@ -33,7 +34,7 @@ InodeKey ReadInodeKey(const HostFile& file) {
       (birth.stx_mask & STATX_BTIME) != 0 && birth.stx_btime.tv_sec != 0) {
     return {status.st_dev, status.st_ino, birth.stx_btime.tv_sec, birth.stx_btime.tv_nsec};
   }
-  return {status.st_dev, status.st_ino, status.st_ctim.tv_sec, status.st_ctim.tv_nsec};
+  return {status.st_dev, status.st_ino, 0, 0};
 }
 
 // Remembers the first copy of each source inode with several names, until all of them are seen.
@@ -43,16 +44,23 @@ class HardLinkTable {
   using CopyPath = std::optional<std::filesystem::path>;
 
   // For the inode's first name, returns none, and the caller must fulfill `promise`.
-  std::optional<std::shared_future<CopyPath>> FindOrAdd(const HostFile& source,
-                                                        std::promise<CopyPath>& promise) {
+  // Fails if the inode may have become another file since.
+  Result<std::optional<std::shared_future<CopyPath>>> FindOrAdd(const HostFile& source,
+                                                                std::promise<CopyPath>& promise) {
     const InodeKey key = ReadInodeKey(source);
     const std::scoped_lock lock(mutex_);
     const auto [position, is_new] = inodes_.try_emplace(key);
     Inode& inode = position->second;
     if (is_new) {
-      inode = {.first_copy = promise.get_future(), .unseen_name_count = source.status.st_nlink - 1};
+      inode = {.first_copy = promise.get_future(),
+               .unseen_name_count = source.status.st_nlink - 1,
+               .change_time = source.status.st_ctim};
       return std::nullopt;
     }
+    const bool has_birth_time = std::get<2>(key) != 0;
+    if (!has_birth_time && !HaveEqualTimes(inode.change_time, source.status.st_ctim))
+      return MakeError(ErrorCode::kBusy,
+                       "was changed since the copy of its other name; repeat the command");
     std::shared_future<CopyPath> first_copy = inode.first_copy;
     if (--inode.unseen_name_count == 0) inodes_.erase(position);
     return first_copy;
@@ -62,6 +70,7 @@ class HardLinkTable {
   struct Inode {
     std::shared_future<CopyPath> first_copy;
     nlink_t unseen_name_count = 0;
+    timespec change_time{};
   };
 
   std::mutex mutex_;
@@ -148,9 +157,8 @@ class DirectoryCopier : public DirectoryVisitor {
       return CopyNonDirectory(source, destination, access_, context_.files);
     }
     std::promise<HardLinkTable::CopyPath> promise;
-    if (const auto first_copy = context_.hard_links.FindOrAdd(source, promise)) {
-      return LinkToFirstCopy(first_copy->get(), destination);
-    }
+    ASSIGN_OR_RETURN(const auto first_copy, context_.hard_links.FindOrAdd(source, promise));
+    if (first_copy) return LinkToFirstCopy(first_copy->get(), destination);
     Status status = CopyNonDirectory(source, destination, access_, context_.files);
     promise.set_value(status ? HardLinkTable::CopyPath(GetRelativePath(name)) : std::nullopt);
     return status;

@@ -148,7 +148,8 @@ bool HaveEqualContents(const HostFile& source, const HostFile& copy) {
   const off_t size = source.status.st_size;
   if (size == 0) return true;
   const FileDescriptor first(open(source.GetStablePath().c_str(), O_RDONLY | O_CLOEXEC));
-  const FileDescriptor second(open(copy.GetStablePath().c_str(), O_RDONLY | O_CLOEXEC | O_NOATIME));
+  const FileDescriptor second(open(copy.GetStablePath().c_str(), O_RDONLY | O_CLOEXEC));
+  fcntl(second.get(), F_SETFL, O_NOATIME);  // Only the owner may, and others still compare.
   constexpr off_t kChunkSize = kBufferSize / 2;
   char* const first_chunk = GetThreadBuffer();
   char* const second_chunk = first_chunk + kChunkSize;

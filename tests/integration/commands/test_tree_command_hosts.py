@@ -3,10 +3,12 @@
 import fcntl
 import os
 import random
+import shutil
 import signal
 import stat
 import subprocess
 from collections.abc import Iterator
+from contextlib import ExitStack, contextmanager
 from pathlib import Path
 
 import pytest
@@ -102,6 +104,57 @@ def test_attribute_that_does_not_fit_stops_no_other_entry(
     }
 
 
+@contextmanager
+def suspend_copy(source: Path, copy: Path, leased_path: Path) -> Iterator[subprocess.Popen[bytes]]:
+    """Start a copy on one thread. A lease suspends it at its open of `leased_path`."""
+    with open(leased_path) as lease:
+        fcntl.fcntl(lease, fcntl.F_SETSIG, signal.SIGURG)
+        fcntl.fcntl(lease, fcntl.F_SETLEASE, fcntl.F_WRLCK)
+        process = subprocess.Popen([EPOCHFS, "copy-tree", "--threads", "1", source, copy])
+        wait_until(
+            lambda: fcntl.fcntl(lease, fcntl.F_GETLEASE) != fcntl.F_WRLCK, "the lease is breaking"
+        )
+        yield process
+
+
+def test_linked_file_that_changes_between_its_names_is_not_split(
+    mounted_directories: Directories, local_directory: Path
+) -> None:
+    source, copy = mounted_directories[0], local_directory / "copy"
+    for name in ("a", "b", "c"):
+        (source / name).mkdir()
+    last, middle, first = (source / name for name in os.listdir(source))  # The walk's order.
+    (middle / "leased").touch()
+    (first / "file").write_text("content")
+    os.link(first / "file", last / "file")
+    with suspend_copy(source, copy, middle / "leased") as process:
+        (first / "file").chmod(0o600)
+
+    assert process.wait() == 1
+    copy_tree(source, copy)
+    assert_is_copy(source, copy)
+
+
+def test_copy_from_a_copy_of_the_block_device(local_directory: Path) -> None:
+    """Both file systems have the same inode numbers and times."""
+    if not Path("/dev/loop-control").exists():
+        pytest.skip("no loop devices")
+    images = [local_directory / "snapshot.img", local_directory / "live.img"]
+    roots = [image.with_suffix("") for image in images]
+    (roots[0] / "project").mkdir(parents=True)
+    (roots[0] / "project" / "file").write_text("content")
+    subprocess.run(["/usr/sbin/mkfs.ext4", "-q", "-d", roots[0], images[0], "8M"], check=True)
+    shutil.copy(images[0], images[1])
+    with ExitStack() as cleanup:
+        for image, root in zip(images, roots):
+            root.mkdir(exist_ok=True)
+            cleanup.callback(DeferredCommand("umount", root).run)
+            subprocess.run(["mount", "-o", "loop", image, root], check=True)
+        (roots[1] / "project" / "file").write_text("changed")
+        copy_tree(roots[0] / "project", roots[1] / "project")
+        assert (roots[1] / "project" / "file").read_text() == "content"
+
+
 @pytest.mark.parametrize("host_file_system", ["ext4"], indirect=True)
 def test_file_with_a_reused_inode_number_gets_its_own_content(
     host_file_system: Path, local_directory: Path
@@ -114,14 +167,7 @@ def test_file_with_a_reused_inode_number_gets_its_own_content(
     (first / "old").write_text("old")
     os.link(first / "old", host_file_system / "link")
     inode = (first / "old").stat().st_ino
-    # The lease suspends the command at its open of that file.
-    with open(middle / "leased") as lease:
-        fcntl.fcntl(lease, fcntl.F_SETSIG, signal.SIGURG)
-        fcntl.fcntl(lease, fcntl.F_SETLEASE, fcntl.F_WRLCK)
-        process = subprocess.Popen([EPOCHFS, "copy-tree", "--threads", "1", source, copy])
-        wait_until(
-            lambda: fcntl.fcntl(lease, fcntl.F_GETLEASE) != fcntl.F_WRLCK, "the lease is breaking"
-        )
+    with suspend_copy(source, copy, middle / "leased") as process:
         (first / "old").unlink()
         (host_file_system / "link").unlink()
         (first / "new").write_text("new")

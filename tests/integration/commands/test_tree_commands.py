@@ -192,6 +192,19 @@ def test_ordinary_user_copies_the_attributes_of_read_only_entries(local_director
         assert_is_copy(source, local_directory / "copy")
 
 
+def test_ordinary_user_keeps_the_equal_file_of_another(local_directory: Path) -> None:
+    source, copy = local_directory / "source", local_directory / "copy"
+    source.mkdir()
+    (source / "results").write_text("content")
+    os.chown(source / "results", OTHER_USER_ID, OTHER_USER_ID)
+    os.chown(source, USER_ID, USER_ID)
+    subprocess.run(["cp", "-a", source, copy], check=True)
+    inode = (copy / "results").stat().st_ino
+    assert run_as_user("copy-tree", source, copy).returncode == 0
+    assert (copy / "results").stat().st_ino == inode
+    assert_is_copy(source, copy)
+
+
 def test_limit_of_threads_gives_an_error(local_directory: Path) -> None:
     result = run_as_user("remove-tree", local_directory, command_prefix=["prlimit", "--nproc=20"])
 

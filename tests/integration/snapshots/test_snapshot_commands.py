@@ -161,6 +161,18 @@ def test_backup_script_transfers_exactly_the_changed_files(
         assert (backup / "unchanged").stat().st_ino == inode
 
 
+def test_backup_script_deletes_before_it_copies(
+    shared_cluster: Cluster, mounted_directories: tuple[Path, Path], tmp_path: Path
+) -> None:
+    source, backup = mounted_directories[0], tmp_path / "backup"
+    (source / "old").write_text("content")
+    assert run_backup_script(shared_cluster, source, backup) == 0
+    (source / "old").rename(source / "new")
+    fail_if_both_exist = f"if [ -e {backup}/old -a -e {backup}/new ]; then exit 11; fi"
+    assert run_backup_script(shared_cluster, source, backup, fail_if_both_exist) == 0
+    assert describe_tree(backup) == describe_tree(source)
+
+
 @pytest.mark.parametrize("signal", ["HUP", "INT", "TERM"])
 def test_interrupted_backup_script_deletes_its_snapshot(
     shared_cluster: Cluster, mounted_directories: tuple[Path, Path], tmp_path: Path, signal: str
