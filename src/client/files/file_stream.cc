@@ -167,6 +167,7 @@ Task<Result<uint64_t>> FileStream::Write(std::optional<uint64_t> offset, WriteDa
     co_await CommitAcknowledgedWrites(/*should_close=*/false);
   }
   co_await context_.gate.PassBarrier(inode_->id, barrier_epoch_);
+  CO_RETURN_IF_ERROR(writeback_refusal_);
   if (!offset) offset = GetAppendOffset();
   const uint64_t stream_offset = offset.value_or(0);
   if (stream_offset > kMaxFileSize - data.size()) {
@@ -180,10 +181,13 @@ Task<Result<uint64_t>> FileStream::Write(std::optional<uint64_t> offset, WriteDa
   const Result<StreamWrite> result = co_await writer_.Write(
       stream_offset, context_.clock.GenerateTimestamp(), std::move(data), space_class);
   if (!result) {
-    if (is_beside_pages && !failed_.is_set() && result.error().code == ErrorCode::kNoSpace) {
+    if (!CanWriteBackPages() || result.error().code != ErrorCode::kNoSpace) {
+      failed_.Set();
+    } else if (is_beside_pages) {
+      context_.runtime.ReachTracePoint("client.write_beside_pages_refused");
       co_await CancelRefusedWrite();
     } else {
-      failed_.Set();
+      writeback_refusal_ = std::unexpected(result.error());
     }
     co_return std::unexpected(result.error());
   }
@@ -203,7 +207,6 @@ Task<Result<uint64_t>> FileStream::Write(std::optional<uint64_t> offset, WriteDa
 
 // Unlike the end of the stream, this keeps the page grant for the stores that are still unwritten.
 Task<> FileStream::CancelRefusedWrite() {
-  context_.runtime.ReachTracePoint("client.write_beside_pages_refused");
   writer_.Resume();
   pending_end_offset_ = 0;
   has_refused_write_ = true;
@@ -220,6 +223,8 @@ std::optional<pb::StreamPosition> FileStream::GetNextCommitPosition() const {
 
 Task<> FileStream::CommitWrites() {
   while (use_count_ > 0) co_await use_ended_.Wait();
+  // A recovery must not apply a refused writeback after a later change, such as a truncation.
+  if (!writeback_refusal_ && !writer_.status()) co_return co_await CancelRefusedWrite();
   co_await CommitAcknowledgedWrites(/*should_close=*/false);
 }
 

@@ -129,6 +129,9 @@ class FileStream final : private SegmentAllocator {
   bool is_closing_ = false;
   bool is_file_closed_ = false;
   bool has_reported_file_close_ = false;
+  // Fails all later writes. The grant lasts until the pages are released, so that no other client
+  // uses the file before the mount has reported the lost ranges.
+  Status writeback_refusal_;
   Condition use_ended_;
   Event failed_;  // writer_ accepts no more writes.
   Event close_requested_;

@@ -7,6 +7,7 @@ import signal
 import subprocess
 import sys
 from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, contextmanager
 from pathlib import Path
 
@@ -118,6 +119,30 @@ def test_stores_beyond_the_reserve_give_eio_to_later_reads(unstarted_cluster: Cl
                 assert error.errno == errno.EIO
                 error_count += 1
     assert error_count > 0
+
+
+def test_read_that_causes_a_failed_writeback_gets_no_old_bytes(unstarted_cluster: Cluster) -> None:
+    cluster, size = unstarted_cluster, 16 << 20
+    cluster.start_all("--storage-nodes", 3, "--storage-quota", "64MiB")
+    first, second = cluster.mount(), cluster.mount()
+    (second / "file").write_bytes(b"o" * size)
+
+    def read_byte(offset: int) -> bytes | int | None:
+        try:
+            return os.pread(file.fileno(), 1, offset)
+        except OSError as error:
+            return error.errno
+
+    with open(second / "file", "rb", 0) as file, start_mapper(first / "file", 0) as run_statement:
+        assert run_statement("import signal; signal.signal(signal.SIGBUS, signal.SIG_IGN)")
+        assert run_statement("mapping = mmap.mmap(descriptor, 0); mapping[:]")
+        with pytest.raises(OSError, match=os.strerror(errno.ENOSPC)):
+            second.write_filler(64 << 20)
+        assert run_statement(f"mapping[:] = b'x' * {size}")
+        offsets = range(0, size, FILE_SIZE // 2)
+        with ThreadPoolExecutor(len(offsets)) as executor:
+            assert set(executor.map(read_byte, offsets)) - {b"x"} == {errno.EIO}
+        assert not run_statement("os._exit(0)")
 
 
 def has_blocked_thread(process_id: int, min_count: int = 1) -> bool:

@@ -1,0 +1,26 @@
+# Another client read old bytes after a failed writeback
+
+**Found by** an independent test of the known issues, by a model. A process stored to 16 MiB of mapped pages on full nodes, which exceeds the reserve.
+Another mount then read the old bytes without an error, and later got `EIO`. Its own write in between became unreadable too.
+
+**Cause.** A failed write ended its stream at once, and with it the page grant. The mount [reported the lost ranges](lost-stores.md) only afterwards.
+
+**Rule.** A page grant lasts until each of its dirty pages is written or reported as lost.
+
+**Fix.** A writeback that is refused for space no longer cuts the release of the pages short. The stream fails all later writes without sending them,
+so none waits for its end. The first report commits the stream and deregisters the refused write's segments, so no recovery applies it after a truncation.
+
+**Cost.** The waiting client also waits for the reports, one journal commit for each writeback, and for the scan that finds the processes for `SIGBUS`.
+Those count toward the revocation's 12 s. With 600 MiB of dirty pages on an overloaded host, all 30 sampled pages gave the store or `EIO`.
+
+**Test.** `test_read_that_causes_a_failed_writeback_gets_no_old_bytes`.
+
+## What remains
+
+The bytes of a lost page that no store changed still give `EIO`. These options were rejected by reasoning, and none was built:
+
+| Option | Why not |
+| --- | --- |
+| Compare the page with its stored content, and report only the differences | An inode row has a bounded number of unreadable ranges, and merges them all beyond that. One store in each page exceeds it |
+| Store the ranges in rows of their own | A new format, whose rows need space when there is none |
+| Report nothing | Readers get the old bytes without an error |
