@@ -18,6 +18,10 @@ namespace epochfs::fuse {
 namespace {
 
 constexpr Duration kPollInterval = 1s;
+// A shard leaves each session this many read grants. With more open files, each poll can be a
+// query whose grant recalls another file's, so the files without pages share a fixed rate.
+constexpr size_t kMaxUnthrottledFileCount = 256;
+constexpr Duration kThrottledPollInterval = 250ms;
 // An outage must not keep the mount from stopping.
 constexpr Duration kStopTimeout = 10s;
 // Writebacks wait for a scan of /proc, and a revocation for those. The scan continues afterwards.
@@ -271,9 +275,20 @@ class PageCache::File final : public std::enable_shared_from_this<File> {
     });
   }
 
+  // A change updates the kernel's size before it returns, so without pages a poll only finds the
+  // growth by a call that has not returned.
+  bool IsPollThrottled() const {
+    const size_t file_count = cache.files_.size();
+    return !HasPages() && file_count > kMaxUnthrottledFileCount &&
+           cache.runtime_.GetTime() - last_poll_time <
+               static_cast<int64_t>(file_count) * kThrottledPollInterval;
+  }
+
   // Costs no request while the client has a read grant.
   Task<> FollowChanges() {
     std::ignore = co_await cache.MergeLateStores(inode);
+    if (IsPollThrottled()) co_return;
+    last_poll_time = cache.runtime_.GetTime();
     const Result<pb::Attributes> attributes = co_await cache.client_.GetAttributes(
         inode, HasSharedPages() ? Freshness::kWithMappedStores : Freshness::kExact);
     if (!attributes) co_return;  // The error concerns no caller.
@@ -326,6 +341,7 @@ class PageCache::File final : public std::enable_shared_from_this<File> {
   uint64_t failure_count = 0;         // The calls of SignalFailure with an error.
   Status last_failure;
   TimePoint scan_deadline;
+  TimePoint last_poll_time = cache.runtime_.GetTime();
   // The ends of the file at which a hidden page was loaded, and has zeros after them.
   absl::btree_set<uint64_t> padding_offsets;
   uint64_t size_reply_count = 0;  // The calls of PrepareSizeReply.

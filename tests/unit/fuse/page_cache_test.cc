@@ -1,5 +1,6 @@
 #include <gtest/gtest.h>
 
+#include "base/metrics.h"
 #include "fake_kernel.h"
 #include "support/assertions.h"
 #include "support/simulated_cluster.h"
@@ -219,6 +220,29 @@ TEST_F(PageCacheTest, RangeOfAFailedWritebackIsUnreadableUntilItIsWritten) {
     CO_ASSERT_OK(co_await second.WriteByte(remote_file, kPageSize + 1, 'w'));
     EXPECT_EQ(co_await first.ReadByte(file, kPageSize + 1), 'w');
     EXPECT_ERROR(co_await first.ReadByte(file, kPageSize + 2), ErrorCode::kIo);
+  });
+}
+
+TEST_F(PageCacheTest, IdleOpenFilesWithoutGrantsCauseFewQueries) {
+  constexpr int kFileCount = 400;
+  simulator.Run([&]() -> Task<> {
+    std::vector<InodeId> inodes;
+    for (int index = 0; index < kFileCount; ++index) {
+      const std::string name = std::to_string(index);
+      CO_ASSERT_OK(co_await WriteFile(second_client, name, "o"));
+      CO_ASSERT_OK_AND_ASSIGN(const FileHandle file,
+                              co_await OpenFileHandle(first_client, name, O_RDONLY));
+      inodes.push_back(*first_client.GetInodeId(file));
+      first.cache().RecordOpen(ToInteger(inodes.back()), file, O_RDONLY);
+    }
+    const double initial_count = GetMetricTotals().at("epochfs_metadata_queries_total");
+    pb::AttributeChanges changes;  // Each change revokes the mount's read grant.
+    changes.set_mode(0600);
+    for (const InodeId changed_inode : inodes)
+      CO_ASSERT_OK(co_await second_client.SetAttributes(GetSuperuser(), changed_inode, changes));
+    co_await simulator.driver().Sleep(5s);
+    EXPECT_LT(GetMetricTotals().at("epochfs_metadata_queries_total") - initial_count,
+              kFileCount / 4);
   });
 }
 
