@@ -52,7 +52,7 @@ Task<Status> Committer::Load() {
                         "cluster_id={:016x}",
                         stored_id, cluster_id_);
   }
-  mirror_writer_.RequireVerification(state_.mirror_node_ids);
+  mirror_writer_.RequireVerification(state_.map, state_.mirror_node_ids);
   mirror_writer_.Update(state_.map, EncodeBackup(state_, ListBackupKeys(state_)));
   co_await mirror_writer_.WaitUntilMirrored();  // Detects a rollback before any request is served.
   co_return {};

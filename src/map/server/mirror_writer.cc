@@ -15,17 +15,48 @@ constexpr Duration kFailureRetention = 1min;
 constexpr Duration kMinReplacementInterval = 100ms;
 constexpr Duration kMaxRetryDelay = 1s;
 
+using DomainSet = absl::btree_set<std::string_view>;
+
 }  // namespace
+
+void MirrorWriter::RequireVerification(const ClusterMap& map, std::span<const NodeId> node_ids) {
+  for (const NodeId node_id : node_ids) {
+    if (const pb::NodeInfo* node = map.FindNode(node_id); node != nullptr)
+      awaited_nodes_[node_id] = node->failure_domain();
+  }
+}
+
+bool MirrorWriter::IsVerified() const {
+  DomainSet domains;
+  for (const auto& [node_id, domain] : awaited_nodes_) domains.insert(domain);
+  return domains.size() < kReplicaCount;
+}
+
+bool MirrorWriter::AreCopiesSpread(uint64_t commit_number) const {
+  DomainSet working_domains;
+  DomainSet current_domains;
+  for (const Candidate& candidate : candidates_) {
+    if (!IsFailing(candidate)) working_domains.insert(candidate.failure_domain);
+    const auto entry = targets_.find(candidate.instance_id);
+    if (entry == targets_.end()) continue;
+    const Target& target = entry->second;
+    if (std::max(target.commit_number, target.missed_commit_number) >= commit_number)
+      current_domains.insert(candidate.failure_domain);
+    if (current_domains.size() == kReplicaCount) return true;
+  }
+  return current_domains.size() >= working_domains.size();
+}
 
 // Prefers distinct failure domains, then low node ids, so that the choice rarely changes.
 void MirrorWriter::ListCandidates(const ClusterMap& map) {
   candidates_.clear();
   std::vector<Candidate> others;
-  absl::btree_set<std::string_view> domains;
+  DomainSet domains;
   for (const auto& [node_id, node] : map.nodes()) {
     if (!node.is_up()) continue;
     (domains.insert(node.failure_domain()).second ? candidates_ : others)
-        .emplace_back(node_id, InstanceId{node.instance_id()}, node.name(), node.address(),
+        .emplace_back(node_id, InstanceId{node.instance_id()}, node.name(), node.failure_domain(),
+                      node.address(),
                       node.starts().empty() ? pb::NodeStart() : *node.starts().rbegin());
   }
   std::ranges::move(others, std::back_inserter(candidates_));
@@ -50,7 +81,8 @@ void MirrorWriter::RecordFailure(const Candidate& candidate) {
 }
 
 // A failing node among the first five stays a target, because it may hold the only evidence of a
-// rollback. The spares are the other nodes whose last failure is the oldest.
+// rollback. The spares are the other nodes whose last failure is the oldest, but first a working
+// one of each failure domain that has no working mirror.
 void MirrorWriter::ChooseTargets() {
   std::vector<const Candidate*> chosen;
   size_t target_count = kMirrorCount;
@@ -63,12 +95,17 @@ void MirrorWriter::ChooseTargets() {
       std::ranges::sort(
           chosen.begin() + kMirrorCount, chosen.end(), {},
           [this](const Candidate* spare) { return std::pair(GetFailureExpiry(*spare), spare); });
+      DomainSet domains;
+      auto next_spare = chosen.begin() + kMirrorCount;
+      for (auto entry = chosen.begin(); entry != chosen.end(); ++entry) {
+        if (IsFailing(**entry) || !domains.insert((*entry)->failure_domain).second) continue;
+        if (entry >= next_spare) std::rotate(next_spare++, entry, entry + 1);
+      }
     }
     chosen.resize(target_count);
   }
   for (const Candidate& candidate : candidates_) {
-    if (!IsVerified() && awaited_node_ids_.contains(candidate.node_id))
-      chosen.push_back(&candidate);
+    if (awaited_nodes_.contains(candidate.node_id) && !IsVerified()) chosen.push_back(&candidate);
   }
   std::erase_if(targets_, [&](const auto& entry) {
     return std::ranges::count(chosen, entry.first, &Candidate::instance_id) == 0;
@@ -95,8 +132,9 @@ void MirrorWriter::Update(const ClusterMap& map, const BackupRecordSet& changed_
     for (auto& [instance_id, target] : targets_) target.is_current = false;
     records_changed_.NotifyAll();
   }
-  absl::erase_if(awaited_node_ids_, [&](NodeId node_id) {
-    return map.FindNode(node_id) == nullptr || map.FindNode(node_id)->is_lost();
+  absl::erase_if(awaited_nodes_, [&](const auto& entry) {
+    const pb::NodeInfo* node = map.FindNode(entry.first);
+    return node == nullptr || node->is_lost();
   });
   ListCandidates(map);
   ChooseTargets();
@@ -109,19 +147,21 @@ Task<Status> MirrorWriter::WaitForVerification(Duration timeout) {
     if (timeout > 0s && co_await rpc_.runtime().WaitUntil(put_finished_, deadline)) continue;
     co_return MakeError(ErrorCode::kUnavailable,
                         "{} storage nodes with a copy of the map have not verified the leader",
-                        awaited_node_ids_.size());
+                        awaited_nodes_.size());
   }
   co_return {};
 }
 
 std::vector<NodeId> MirrorWriter::ListWorkingMirrors() const {
   std::vector<NodeId> node_ids;
+  DomainSet domains;
   for (const Candidate& candidate : candidates_) {
     const auto entry = targets_.find(candidate.instance_id);
-    if (entry != targets_.end() && entry->second.has_accepted_put)
-      node_ids.push_back(candidate.node_id);
+    if (entry == targets_.end() || !entry->second.has_accepted_put) continue;
+    node_ids.push_back(candidate.node_id);
+    domains.insert(candidate.failure_domain);
   }
-  if (!IsVerified() || node_ids.size() < kReplicaCount) node_ids.clear();
+  if (!IsVerified() || domains.size() < kReplicaCount) node_ids.clear();
   return node_ids;
 }
 
@@ -133,7 +173,8 @@ Task<> MirrorWriter::WaitUntilMirrored() {
       current_count += target.is_current ? 1 : 0;
       is_put_running |= !target.is_current && target.put_status.has_value();
     }
-    return current_count < kReplicaCount && is_put_running;
+    return is_put_running &&
+           (current_count < kReplicaCount || !AreCopiesSpread(records_.GetCommitNumber()));
   };
   const TimePoint deadline = rpc_.runtime().GetTime() + kMirrorTimeout;
   while (should_wait()) {
@@ -157,10 +198,11 @@ Task<Status> MirrorWriter::WaitForCopies(uint64_t commit_number, Duration timeou
     });
   };
   const TimePoint deadline = rpc_.runtime().GetDeadline(timeout);
-  while (count_copies() < kReplicaCount) {
+  while (count_copies() < kReplicaCount || !AreCopiesSpread(commit_number)) {
     if (timeout > 0s && co_await rpc_.runtime().WaitUntil(put_finished_, deadline)) continue;
     co_return MakeError(ErrorCode::kUnavailable,
-                        "{} storage nodes have a copy of commit_number={}; {} are needed",
+                        "{} storage nodes have a copy of commit_number={}; {} in distinct failure "
+                        "domains are needed",
                         count_copies(), commit_number, kReplicaCount);
   }
   co_return {};
@@ -169,16 +211,20 @@ Task<Status> MirrorWriter::WaitForCopies(uint64_t commit_number, Duration timeou
 std::vector<pb::HealthProblem> MirrorWriter::FindProblems(const ClusterMap& map) const {
   std::vector<pb::HealthProblem> problems;
   std::vector<std::string_view> down_names;
-  for (const NodeId node_id : awaited_node_ids_) {
-    if (const pb::NodeInfo* node = map.FindNode(node_id); node != nullptr && !node->is_up())
-      down_names.push_back(node->name());
+  DomainSet down_domains;
+  for (const auto& [node_id, domain] : awaited_nodes_) {
+    const pb::NodeInfo* node = map.FindNode(node_id);
+    if (node == nullptr || node->is_up()) continue;
+    down_names.push_back(node->name());
+    down_domains.insert(domain);
   }
-  if (down_names.size() >= kReplicaCount) {
+  if (down_domains.size() >= kReplicaCount) {
     problems.push_back(MakeHealthWarning(
         pb::HealthProblem::NODE_DOWN,
         fmt::format("the storage nodes {} have the latest copies of the map, so shards wait",
                     fmt::join(down_names, ", ")),
-        "start all but two of them, or if a disk is gone: `epochfs node lost NAME`"));
+        "start those of all but two failure domains, or if a disk is gone: `epochfs node lost "
+        "NAME`"));
   }
   for (const Candidate& candidate : candidates_) {
     const auto entry = targets_.find(candidate.instance_id);
@@ -217,7 +263,7 @@ Task<> MirrorWriter::RunSender(Candidate candidate, Target& target) {
     target.put_status = response ? Status() : std::unexpected(response.error());
     if (!response && response.error().code != ErrorCode::kStale) RecordFailure(candidate);
     target.has_accepted_put = response || response.error().code == ErrorCode::kNoSpace;
-    if (target.has_accepted_put) awaited_node_ids_.erase(candidate.node_id);
+    if (target.has_accepted_put) awaited_nodes_.erase(candidate.node_id);
     put_finished_.NotifyAll();
     if (response) {
       for (const auto& [key, record] : missing.records())

@@ -1,6 +1,7 @@
 // Shard manifests, and their restore after etcd has lost state.
 #include <gmock/gmock.h>
 
+#include "map/lineage.h"
 #include "map/segment_grant.h"
 #include "unit/map/fake_cluster.h"
 
@@ -279,6 +280,50 @@ TEST_F(RestoreTest, NewLeaderServesNoManifestUntilTheRecordedMirrorsVerifyIt) {
   GetProcess(stopped_names[0]).Restart();
   ASSERT_OK(ChangeNode(stopped_names[1], pb::ChangeNodeRequest::DECLARE_LOST));
   EXPECT_OK(Call(kReadManifest));
+}
+
+// Three failure domains of six nodes. The mirrors are s1, s2, s3, s7 and s13.
+class MirrorDomainTest : public SegmentAuthorityTest {
+ protected:
+  void SetUp() override {
+    for (int count = 0; count < 18; ++count) {
+      AddStorageNodes(1, /*nodes_per_domain=*/6);
+      simulator.RunFor(5s);
+    }
+    AddMetadataServers(1);
+    ASSERT_TRUE(WaitUntilHealthy());
+    writer_ = GetWriterIdentity(0);
+  }
+};
+
+TEST_F(MirrorDomainTest, NewLeaderServesWithoutTheMirrorsOfTwoHosts) {
+  const TimePoint start_time = simulator.driver().GetTime();
+  for (const char* name : {"s1", "s2", "s3", "s7", "s8", "s9"}) GetProcess(name).Crash();
+  service.leader()->Crash();
+  EXPECT_OK(Call(kReadManifest));
+  EXPECT_OK(RegisterSegment());
+  EXPECT_LT(simulator.driver().GetTime() - start_time, 5s);
+}
+
+TEST_F(MirrorDomainTest, NewLeaderWaitsForTheMirrorsOfOneDomain) {
+  for (const char* name : {"s1", "s7", "s13"}) GetProcess(name).Crash();
+  service.leader()->Crash();
+  EXPECT_ERROR(Call(kReadManifest), ErrorCode::kUnavailable);
+  GetProcess("s13").Restart();
+  EXPECT_OK(Call(kReadManifest));
+}
+
+// The mirrors of any one domain may be the only ones that verify the next leader.
+TEST_F(MirrorDomainTest, RegistrationIsCopiedToASpareInTheDomainOfASlowMirror) {
+  GetProcess("s13").disk().SetLatency({4s, 4s});
+  const TimePoint start_time = simulator.driver().GetTime();
+  ASSERT_OK(RegisterSegment());
+  EXPECT_LT(simulator.driver().GetTime() - start_time, 2s);
+  const RpcClient rpc(service.pool(), Identity());
+  ASSERT_OK_AND_ASSIGN(const pb::BackupRecords copy,
+                       simulator.Run(rpc.Call(kGetBackupRecords, GetNode("s14").address(), {})));
+  EXPECT_EQ(GetCommitNumber(copy.lineage()),
+            GetCommitNumber(Call(kGetBackupRecords).value().lineage()));
 }
 
 TEST_F(RestoreTest, SpareNodeReplacesMirrorsWithSlowDisks) {
