@@ -1,8 +1,15 @@
 #include "metadata/active_shard.h"
 
+#include "feed/server/clock_exchange.h"
 #include "metadata/tables/inode_count.h"
 
 namespace epochfs {
+namespace {
+
+// An unavailable shard must not delay a takeover. Its clock is collected when it returns.
+constexpr Duration kClockCollectionTimeout = 100ms;
+
+}  // namespace
 
 void ActiveShard::RegisterMethods(const ShardRoutes<ActiveShard>& routes) {
   SessionService::RegisterMethods(routes.Select(&ActiveShard::session_service_));
@@ -31,6 +38,11 @@ void ActiveShard::RegisterMethods(const ShardRoutes<ActiveShard>& routes) {
 }
 
 Task<Status> ActiveShard::Start() {
+  if (shard_.clock.latest_ns() != 0) {  // A new shard has no predecessor.
+    background_tasks_.Spawn(CollectClocksForTakeover(shard_));
+    if (!background_tasks_.empty())
+      co_await RunUntil(background_tasks_.Join(), shard_.runtime.Sleep(kClockCollectionTimeout));
+  }
   CO_RETURN_IF_ERROR(co_await cuts_.LoadCuts());
   CO_RETURN_IF_ERROR(co_await share_recovery_.Start());
   CO_RETURN_IF_ERROR(co_await feed_service_.Start());

@@ -47,6 +47,17 @@ Task<Status> PublishClock(const ShardContext& shard) {
   return ExchangeWithEveryShard(shard, shard.clock.latest_ns());
 }
 
+Task<> CollectClocksForTakeover(const ShardContext& shard) {
+  TaskScope calls;
+  for (uint32_t index = 0; index < shard.map().shard_count(); ++index) {
+    if (ShardId{index} == shard.shard_id) continue;
+    calls.Spawn([&shard, index]() -> Task<> {
+      std::ignore = co_await ExchangeWithShard(shard, ShardId{index}, /*clock_ns=*/0);
+    });
+  }
+  co_await calls.Join();
+}
+
 Task<Result<pb::ExchangeClockResponse>> AnswerClockExchange(
     const ShardContext& shard, const pb::ExchangeClockRequest& request) {
   shard.clock.ObserveTimestamp(request.clock_ns());

@@ -14,6 +14,10 @@ Task<Status> CollectClocks(const ShardContext& shard);
 // Makes every shard's later times exceed those of the committed records of `shard`.
 Task<Status> PublishClock(const ShardContext& shard);
 
+// Like CollectClocks, but also without a consumer. Call it at a takeover: a stat of a split
+// directory relies on the predecessor's clock, which the journal has only as of its last batch.
+Task<> CollectClocksForTakeover(const ShardContext& shard);
+
 // Serves kExchangeClock.
 Task<Result<pb::ExchangeClockResponse>> AnswerClockExchange(
     const ShardContext& shard, const pb::ExchangeClockRequest& request);
