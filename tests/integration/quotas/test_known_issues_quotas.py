@@ -3,6 +3,7 @@
 import os
 import subprocess
 from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor, wait
 from pathlib import Path
 
 import pytest
@@ -50,3 +51,20 @@ def test_quota_is_usable_in_full_beside_an_open_file(
     with open(first / "open", "wb", 0) as file:
         file.write(b"x")
         (second / "large").write_bytes(bytes(limit - 1))
+
+
+@pytest.mark.xfail(reason="a new server needs a round of all shards", raises=AssertionError)
+def test_create_far_below_a_quota_needs_no_other_shard(cluster: Cluster) -> None:
+    mount = cluster.mount()
+    cluster.run("quota", "set", "/", "--bytes", "1TiB", "--files", 10**9)
+    (mount / "first").touch()
+    cluster.restart_nodes(cluster.get_status()["shards"][0]["server"])
+    cluster.wait_until_healthy()
+    os.listdir(mount.path)  # Opens a session with the new server.
+    own_server, *other_servers = (shard["server"] for shard in cluster.get_status()["shards"])
+    names = [*cluster.list_node_names("map"), min(set(other_servers) - {own_server})]
+    cluster.kill_nodes(*names)
+    with ThreadPoolExecutor(1) as executor:
+        has_returned = bool(wait([executor.submit((mount / "second").touch)], timeout=5).done)
+        cluster.start_nodes(*names)
+    assert has_returned
