@@ -29,3 +29,6 @@ An independent test of it, by a model, found both.
   set afterwards, and may fail. Test: `test_ordinary_user_keeps_the_equal_file_of_another`.
 - The script copied before it deleted, so a renamed directory filled the destination, and every later run failed. It now deletes first, which costs a third walk.
   Test: `test_backup_script_deletes_before_it_copies`.
+
+The same test found that the log hid a store to a mapped page of an ext4 source that was already dirty, which sets no ctime. The copy now starts the writeback of a source from the last
+hour before it reads it. Test: `test_repeated_copy_has_a_store_to_a_page_that_was_already_dirty`.

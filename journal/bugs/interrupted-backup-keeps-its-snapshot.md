@@ -8,4 +8,7 @@
 
 **Fix.** The script turns the signals into an exit, and sets the trap first. The name has the process id, so a failed `create` deletes no other run's snapshot.
 
-**Cost.** None. **Test.** `test_interrupted_backup_script_deletes_its_snapshot`.
+An independent test of that, by a model, still leaked a snapshot with a signal to the process group: it ended `create`, and the servers completed the snapshot after the `delete`.
+Both commands now ignore the signals.
+
+**Cost.** An interrupt waits for them. **Tests.** `test_interrupted_backup_script_deletes_its_snapshot` and `test_signal_to_the_backup_scripts_group_ends_no_snapshot_command`.

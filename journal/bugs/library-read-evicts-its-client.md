@@ -8,6 +8,7 @@
 
 **Rule.** The library's event loop never touches a caller's data buffer.
 
-**Fix.** A blocking read copies on the calling thread, as a write already did. An asynchronous read copies on a worker.
+**Fix.** A blocking read copies on the calling thread, as a write already did. An asynchronous read copies on a worker. The connect starts that thread, because an
+independent test of the fix, by a model, saw the first such read wait at the limit on threads (`test_asynchronous_read_completes_at_the_limit_on_threads`).
 
 **Cost.** Two thread wake-ups per asynchronous read. **Test.** `test_read_into_a_mapping_that_needs_the_clients_grant`.

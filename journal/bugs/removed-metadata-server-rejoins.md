@@ -8,4 +8,5 @@
 
 **Fix.** It exits if the map lacks its name, unless a `map restore` has happened since it joined: a restored map can lack a server that nobody removed.
 
-**Cost.** None. **Test.** `test_removed_metadata_server_exits_when_it_returns`.
+**Cost.** None. **Tests.** `test_removed_metadata_server_exits_when_it_returns`, and `RemovedServerRejoinsAndServesOnlyAfterARestart`, which replaces a test that
+expected the server to rejoin by itself, against the manual.

@@ -19,3 +19,9 @@ map service's probes and the journal's writes continue.
 **Cost.** A server with a hard limit of N descriptors serves 7N/16 busy clients, where it served almost N before it failed. A `getrlimit` per new connection.
 
 **Tests.** `DescriptorLimitTest` and `test_connections_beyond_the_descriptor_limit_end_no_server`.
+
+## A regression of the fix
+
+An independent test of it, by a model, saw 12 of 180 clients evicted at a limit of 256. A client's connection looked idle between two lease polls, was replaced, and its next one
+was refused. A connection that has carried an urgent request in the last 30 s is now never replaced (`ConnectionBetweenTwoLeaseRenewalsIsNotReplaced`). After a failover to a server
+that is already at its bound, the clients that it refuses are still evicted.

@@ -18,6 +18,9 @@ int epochfs_connect(const char* config_path, epochfs_client** client) {
     auto pool = std::make_unique<ConnectionPool>(handle->executor.runtime(), access->keyring);
     auto core = std::make_unique<Client>(*pool, MakeProcessClientOptions(access->map_addresses));
     CO_RETURN_IF_ERROR(co_await core->Start());
+    // Asynchronous reads need a worker, and the process may reach its limit on threads later.
+    SystemRuntime& runtime = handle->executor.runtime();
+    co_await RunUntil(runtime.RunOnWorker([] {}), runtime.Sleep(1s));
     handle->pool = std::move(pool);
     handle->core = std::move(core);
     co_return {};

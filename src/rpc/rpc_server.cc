@@ -27,6 +27,9 @@ constexpr size_t kMaxUnsentUrgentBytes = 16 * kMiB;
 constexpr size_t kMaxUnsentResponseBytes = 4 * kMiB;
 // One in this many incoming connections is reserved for handshakes, servers and administrators.
 constexpr size_t kReservedConnectionDivisor = 8;
+// A client that cannot connect again loses its lease, so a connection that has carried an urgent
+// request, such as a renewal, is not idle for this long. It exceeds the timeout of an eviction.
+constexpr Duration kUrgentRetentionDuration = 30s;
 constexpr Duration kRefusalLogInterval = 1min;
 constexpr Duration kResponsePermitTimeout = 1s;
 // A caller that stops within a payload blocks the others for at most this long.
@@ -66,9 +69,9 @@ struct Peer {
   bool CanStartRequest() const {
     return !queued_requests.empty() && writer.size() <= kMaxUnsentResponseBytes;
   }
-  bool IsIdle() const {
-    return has_sent_request && pending_request_bytes == 0 && writer.size() == 0 &&
-           started_flush_count == finished_flush_count;
+  bool IsIdle(TimePoint now) const {
+    return has_sent_request && now >= retention_expiry && pending_request_bytes == 0 &&
+           writer.size() == 0 && started_flush_count == finished_flush_count;
   }
   void SendFrame(const FrameHeader& header, std::string_view message = {},
                  const BytesList& payload = {}) {
@@ -104,6 +107,7 @@ struct Peer {
   absl::flat_hash_map<InstanceId, bool> has_valid_ticket;
   size_t pending_request_bytes = 0;
   bool has_sent_request = false;
+  TimePoint retention_expiry = TimePoint::min();
   bool is_closed = false;
   FrameWriter writer;
   size_t unsent_urgent_bytes = 0;  // The part of `writer` that answers pings and urgent requests.
@@ -213,15 +217,17 @@ class RpcServer::Impl {
     const size_t max_count = DescriptorBudget(runtime_).incoming_connection_count();
     if (authenticated_peers_.size() < max_count - max_count / kReservedConnectionDivisor)
       return true;
+    const TimePoint now = runtime_.GetTime();
     for (const auto& [peer_number, other] : authenticated_peers_) {
-      if (other->is_closed || other->key.label.role == Role::kServer || !other->IsIdle()) continue;
+      if (other->is_closed || other->key.label.role == Role::kServer || !other->IsIdle(now))
+        continue;
       kExcessConnectionCount.Increment();
       other->Disconnect();
       return true;
     }
     if (ContainsRole(Role::kServer | Role::kAdmin, peer.key.label.role)) return true;
     kExcessConnectionCount.Increment();
-    if (runtime_.GetTime() >= next_refusal_log_time_) {
+    if (now >= next_refusal_log_time_) {
       next_refusal_log_time_ = runtime_.GetDeadline(kRefusalLogInterval);
       LOG(kWarning, "refusing clients such as {} at connection_count={}; raise RLIMIT_NOFILE={}",
           peer.host, authenticated_peers_.size(), runtime_.GetDescriptorLimit());
@@ -412,7 +418,10 @@ class RpcServer::Impl {
       header.error_code = response.error().code;
       peer->SendFrame(header, response.error().message);
     }
-    if (request.is_urgent) peer->unsent_urgent_bytes += peer->writer.size() - initial_unsent_size;
+    if (request.is_urgent) {
+      peer->unsent_urgent_bytes += peer->writer.size() - initial_unsent_size;
+      peer->retention_expiry = runtime_.GetDeadline(kUrgentRetentionDuration);
+    }
     peer->pending_request_bytes -= size;
     peer->load_decreased.NotifyAll();
     if (context.response_permit && !context.is_cancelled) co_await WaitForNextFlush(*peer);

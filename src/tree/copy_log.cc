@@ -19,6 +19,7 @@ namespace epochfs::tree {
 namespace {
 
 constexpr time_t kMaxTimeGranularitySeconds = 2;
+constexpr time_t kMaxDirtyPageAgeSeconds = 3600;  // Linux writes them back after 30 s by default.
 constexpr uint64_t kCostPerFile = 64 * kKiB;
 // Records of a lower total cost are never written, so a small copy leaves no file.
 constexpr uint64_t kMinBatchCost = 64 * kMiB;
@@ -62,8 +63,14 @@ bool CopyLog::HasRecord(const struct stat& source, const struct stat& copy) cons
   return std::ranges::binary_search(earlier_records_, MakeRecord(source, copy));
 }
 
-bool CopyLog::IsRecordable(const struct stat& source) {
-  return source.st_size > 0 && source.st_ctim.tv_sec + kMaxTimeGranularitySeconds < time(nullptr);
+bool CopyLog::PrepareRecord(const HostFile& source) {
+  const time_t age = time(nullptr) - source.status.st_ctim.tv_sec;
+  if (source.status.st_size == 0 || age <= kMaxTimeGranularitySeconds) return false;
+  if (age > kMaxDirtyPageAgeSeconds) return true;
+  // A store to a mapped page sets the ctime only if the page is clean.
+  const FileDescriptor file(open(source.GetStablePath().c_str(), O_RDONLY | O_CLOEXEC));
+  return sync_file_range(file.get(), 0, 0, SYNC_FILE_RANGE_WAIT_BEFORE | SYNC_FILE_RANGE_WRITE) ==
+         0;
 }
 
 void CopyLog::AddRecord(const struct stat& source, const struct stat& copy) {

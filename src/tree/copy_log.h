@@ -8,7 +8,7 @@
 #include <string>
 #include <vector>
 
-#include "base/file_descriptor.h"
+#include "tree/host_file.h"
 
 namespace epochfs::tree {
 
@@ -23,9 +23,8 @@ class CopyLog {
   // Considers only the records of earlier runs.
   bool HasRecord(const struct stat& source, const struct stat& copy) const;
 
-  // Call it before reading `source`. A file that has just changed can change again within the
-  // granularity of its ctime.
-  static bool IsRecordable(const struct stat& source);
+  // Call it before reading `source`. Returns whether each later change will give it a new ctime.
+  static bool PrepareRecord(const HostFile& source);
 
   void AddRecord(const struct stat& source, const struct stat& copy);
 

@@ -110,7 +110,7 @@ Status CreateCopy(const HostFile& source, const Location& location, DirectoryAcc
         kPrivateMode | (access.is_private ? source.status.st_mode & ACCESSPERMS : 0);
     ASSIGN_OR_RETURN(HostFile copy,
                      OpenHostFile(location, O_WRONLY | O_CREAT | O_EXCL, kAction, mode));
-    const bool is_recordable = CopyLog::IsRecordable(source.status);
+    const bool is_recordable = CopyLog::PrepareRecord(source);
     Status status = CopyData(readable_source, copy, context.progress);
     if (status) status = CopyAttributesToNewFile(source, copy, access.may_have_default_acl);
     if (!status) {
@@ -242,7 +242,7 @@ Status CopyNonDirectory(const HostFile& source, const Location& destination, Dir
     return status;
   }
   ASSIGN_OR_RETURN(const HostFile copy, OpenExistingCopy(destination));
-  const bool is_recordable = S_ISREG(source.status.st_mode) && CopyLog::IsRecordable(source.status);
+  const bool is_recordable = S_ISREG(source.status.st_mode) && CopyLog::PrepareRecord(source);
   const bool is_linked = copy.status.st_nlink > 1;
   if (is_linked ? !KeepLinkedCopy(source, copy, context)
                 : !HasContentOfSource(source, copy, context.log)) {

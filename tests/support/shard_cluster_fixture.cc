@@ -27,7 +27,9 @@ ShardClusterFixture::ShardClusterFixture(Simulator& simulator,
       const Status status = co_await run_server(runtime, MakeServerOptions(name), options.metadata);
       const bool is_injected_fault =
           HasErrorCode(status, ErrorCode::kIo) || HasErrorCode(status, ErrorCode::kNoSpace);
-      if (!is_injected_fault) EXPECT_OK(status);
+      const bool was_removed =
+          HasErrorCode(status, ErrorCode::kBlocklisted) && !map().metadata_servers().contains(name);
+      if (!is_injected_fault && !was_removed) EXPECT_OK(status);
     });
   }
   EXPECT_TRUE(simulator.Run(WaitUntilShardsServe()));

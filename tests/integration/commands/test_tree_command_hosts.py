@@ -1,12 +1,14 @@
 """The tree commands on other file systems, through other mounts and under a host's limits."""
 
 import fcntl
+import mmap
 import os
 import random
 import shutil
 import signal
 import stat
 import subprocess
+import time
 from collections.abc import Iterator
 from contextlib import ExitStack, contextmanager
 from pathlib import Path
@@ -133,6 +135,25 @@ def test_linked_file_that_changes_between_its_names_is_not_split(
     assert process.wait() == 1
     copy_tree(source, copy)
     assert_is_copy(source, copy)
+
+
+@pytest.mark.parametrize("host_file_system", ["ext4"], indirect=True)
+def test_repeated_copy_has_a_store_to_a_page_that_was_already_dirty(
+    host_file_system: Path, local_directory: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setenv("TMPDIR", str(local_directory))
+    source, copy = host_file_system / "source", local_directory / "copy"
+    source.mkdir()
+    with open(source / "database", "w+b") as file:
+        file.truncate(64 * MIB)  # A smaller copy is not logged.
+        with mmap.mmap(file.fileno(), 0) as mapping:
+            mapping[:5] = b"first"
+            change_time = (source / "database").stat().st_ctime
+            wait_until(lambda: time.time() > change_time + 4, "the ctime is old enough for the log")
+            copy_tree(source, copy)
+            mapping[:5] = b"final"
+    copy_tree(source, copy)
+    assert (copy / "database").read_bytes()[:5] == b"final"
 
 
 def test_copy_from_a_copy_of_the_block_device(local_directory: Path) -> None:

@@ -74,11 +74,16 @@ def test_indexing_service_of_the_manual(cluster: Cluster, tmp_path: Path) -> Non
 
     # The open file has one line from its directory's rename, and one from its close.
     moved_names = ("second/a.bam", "second/b.bam", "second/open.bam")
+    names = [line.split()[0] for line in output_path.read_text().splitlines()]
+    assert names.index("/runs/first/a.bam") < names.index("/runs/first/b.bam")
+    assert names[-1] == "/runs/second/open.bam"
     check_and_clear_output("first/a.bam", "first/b.bam", *moved_names, "second/open.bam")
     (root / "incoming" / "lane").mkdir(parents=True)
     os.link(root / "outside.bam", root / "incoming" / "lane" / "moved.bam")
     (root / "incoming").rename(root / "runs" / "third")
     os.link(root / "outside.bam", root / "runs" / "linked-\udcff.bam")
+    (root / "runs" / "temporary").symlink_to("second")
+    (root / "runs" / "temporary").rename(root / "runs" / "latest")
     run_service_until_current()
     check_and_clear_output("third/lane/moved.bam", "linked-\udcff.bam")
 

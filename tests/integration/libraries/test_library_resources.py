@@ -124,6 +124,25 @@ def test_read_into_a_mapping_that_needs_the_clients_grant(
         assert client.get_instance_id() == instance_id
 
 
+def test_asynchronous_read_completes_at_the_limit_on_threads(shared_cluster: Cluster) -> None:
+    libc, completions, buffer = ctypes.CDLL(None), Completions(), ctypes.create_string_buffer(1)
+    original, oversized = ctypes.create_string_buffer(128), ctypes.create_string_buffer(128)
+    for attributes in original, oversized:
+        assert libc.pthread_getattr_default_np(attributes) == 0
+    assert libc.pthread_attr_setstacksize(oversized, ctypes.c_size_t(1 << 60)) == 0
+    with (
+        Client(shared_cluster.config_path) as client,
+        client.open_raw("/thread-limit", os.O_RDWR | os.O_CREAT) as file,
+    ):
+        file.pwrite(b"x", 0)
+        assert libc.pthread_setattr_default_np(oversized) == 0  # pthread_create then fails.
+        try:
+            start_operation("read", file, ctypes.addressof(buffer), 1, completions)
+            assert completions.results.get(timeout=30) == 1
+        finally:
+            libc.pthread_setattr_default_np(original)
+
+
 @pytest.mark.parametrize("free_count", [1, 2])
 def test_connect_fails_without_descriptors(shared_cluster: Cluster, free_count: int) -> None:
     output = run_program(shared_cluster, DESCRIPTOR_LIMIT_PROGRAM, str(free_count))

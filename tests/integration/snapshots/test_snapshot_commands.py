@@ -116,7 +116,8 @@ def run_backup_script(cluster: Cluster, source: Path, backup: Path, before_rsync
         "EPOCHFS_CONFIG": str(cluster.config_path),
         "STATE_DIRECTORY": str(backup.parent / "state"),
     }
-    return subprocess.run(["sh", "-c", script, "sh", source, backup], env=environment).returncode
+    command: list[str | Path] = ["sh", "-c", script, "sh", source, backup]
+    return subprocess.run(command, env=environment, start_new_session=True).returncode
 
 
 def test_backup_script_of_the_manual(
@@ -159,6 +160,21 @@ def test_backup_script_transfers_exactly_the_changed_files(
         assert run_backup_script(shared_cluster, source, backup) == 0
         assert describe_tree(backup) == describe_tree(source)
         assert (backup / "unchanged").stat().st_ino == inode
+
+
+def test_signal_to_the_backup_scripts_group_ends_no_snapshot_command(
+    shared_cluster: Cluster, mounted_directories: tuple[Path, Path], tmp_path: Path
+) -> None:
+    """The servers would complete that snapshot after the script's attempt to delete it."""
+    (tmp_path / "epochfs").write_text(
+        f'#!/bin/sh\nkill -TERM 0\n{EPOCHFS} "$@" && echo "$2" >> {tmp_path}/commands\n'
+    )
+    (tmp_path / "epochfs").chmod(0o755)
+    (tmp_path / "commands").touch()
+    names = list_names(shared_cluster)
+    assert run_backup_script(shared_cluster, mounted_directories[0], tmp_path / "backup") != 0
+    assert (tmp_path / "commands").read_text().split() == ["create", "delete"]
+    assert list_names(shared_cluster) == names
 
 
 def test_backup_script_deletes_before_it_copies(

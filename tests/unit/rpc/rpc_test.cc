@@ -427,6 +427,19 @@ TEST_F(DescriptorLimitTest, NewConnectionReplacesAnIdleOne) {
   EXPECT_OK(simulator_.Run(Call(RpcClient(pools_.front()), kEcho, 1)));
 }
 
+TEST_F(DescriptorLimitTest, ConnectionBetweenTwoLeaseRenewalsIsNotReplaced) {
+  std::vector<RpcClient> holders;
+  while (simulator_.Run(Call(AddClient(), kUrgentEcho, 1))) {
+    holders.emplace_back(pools_.back());
+    ASSERT_LE(holders.size(), kMaxConnectionCount);
+  }
+  simulator_.RunFor(10s);
+  EXPECT_FALSE(simulator_.Run(Call(AddClient(), kEcho, 1)));
+  for (const RpcClient& holder : holders) EXPECT_OK(simulator_.Run(Call(holder, kUrgentEcho, 1)));
+  simulator_.RunFor(1min);
+  EXPECT_OK(simulator_.Run(Call(AddClient(), kEcho, 1)));
+}
+
 TEST_F(DescriptorLimitTest, BusyClientsKeepTheirConnectionsAndAdmitServers) {
   TaskScope calls;
   size_t success_count = 0;

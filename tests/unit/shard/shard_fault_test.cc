@@ -233,7 +233,7 @@ TEST(ShardFaultTest, ReplacesADatabaseThatCannotBeOpened) {
   ASSERT_TRUE(test.RunUntilVerified());
 }
 
-TEST(ShardFaultTest, BlocklistedServerRejoinsAndServes) {
+TEST(ShardFaultTest, RemovedServerRejoinsAndServesOnlyAfterARestart) {
   ModelCluster test(1, /*server_count=*/2);
   SimulatedProcess& server = test.cluster.GetActiveServer(kShard);
   const InstanceId instance_id{test.cluster.map().FindShard(kShard)->active().instance_id()};
@@ -247,7 +247,13 @@ TEST(ShardFaultTest, BlocklistedServerRejoinsAndServes) {
       test.simulator.RunUntil([&] { return test.cluster.map().IsBlocklisted(instance_id); }));
 
   server.Resume();
-  ASSERT_TRUE(test.RunUntilTracePoint("shard.server_rejoining"));
+  test.simulator.RunFor(1min);
+  const auto has_joined = [&] {
+    return test.cluster.map().metadata_servers().contains(server.name());
+  };
+  ASSERT_FALSE(has_joined());
+  server.Restart();
+  ASSERT_TRUE(test.simulator.RunUntil(has_joined));
   test.cluster.GetActiveServer(kShard).Crash();
   ASSERT_TRUE(test.RunUntilVerified());
   EXPECT_EQ(&test.cluster.GetActiveServer(kShard), &server);
