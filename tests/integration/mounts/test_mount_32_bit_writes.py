@@ -24,11 +24,9 @@ pytestmark = pytest.mark.skipif(
 )
 
 
-@pytest.fixture(scope="module")
-def program(tmp_path_factory: pytest.TempPathFactory) -> Path:
-    path = tmp_path_factory.mktemp("program") / "write_32_bit"
+def build_32_bit_program(source_path: Path, output_directory: Path) -> Path:
+    path = output_directory / source_path.stem
     options = ["-m32", "-static", "-nostdlib", "-ffreestanding", "-fuse-ld=lld-19"]
-    source_path = Path(__file__).with_name("write_32_bit.c")
     subprocess.run(["clang-19", *options, "-o", path, source_path], check=True)
     try:
         subprocess.run([path], input=b"", capture_output=True, cwd=path.parent)
@@ -37,6 +35,12 @@ def program(tmp_path_factory: pytest.TempPathFactory) -> Path:
             raise
         pytest.skip("the kernel runs no 32-bit programs")
     return path
+
+
+@pytest.fixture(scope="module")
+def program(tmp_path_factory: pytest.TempPathFactory) -> Path:
+    source_path = Path(__file__).with_name("write_32_bit.c")
+    return build_32_bit_program(source_path, tmp_path_factory.mktemp("program"))
 
 
 def run_write(

@@ -2,10 +2,12 @@
 
 import functools
 import os
+import subprocess
 
 import pytest
 
 from cluster_map.test_cluster_identity import MINIMAL_CLUSTER_OPTIONS, restart_all
+from epochfs import Client
 from harness import Cluster
 from harness.delayed_replies import requires_reply_delays
 from harness.kernel import requires_shared_mappings
@@ -13,6 +15,7 @@ from harness.program import PREVIOUS_EPOCHFS
 from locks.test_lost_locks import KILL_BEFORE_UNLOCK_SCRIPT
 from locks.test_mount_stores_under_locks import INSERT, count_rows, open_wal_database
 from mounts import test_mount_delayed_threads
+from mounts.test_mount_permissions import CAP_NET_RAW_VALUE, CAPABILITY_NAME, USER_ID
 from quotas import test_quota_after_rollback
 from security.test_altered_traffic import ENCRYPTION_SETTING
 from security.test_keys import get_key_states
@@ -87,3 +90,26 @@ def test_upgraded_cluster_requires_encryption(cluster: Cluster) -> None:
 def test_fallocate_succeeds_on_an_old_shard(old_cluster: Cluster) -> None:
     with open(old_cluster.mount() / "file", "wb") as file:
         os.posix_fallocate(file.fileno(), 0, MIB)
+
+
+@pytest.mark.xfail(reason="the kernel's removal is sent as root", raises=AssertionError)
+def test_feed_names_the_user_who_removes_file_capabilities_at_level_1(cluster: Cluster) -> None:
+    mount = cluster.mount()
+    (mount / "file").touch()
+    (mount / "file").chmod(0o666)
+    os.setxattr(mount / "file", CAPABILITY_NAME, CAP_NET_RAW_VALUE)
+    cluster.run("feed", "register", "users")
+    subprocess.run(["truncate", "-s", "5", "file"], cwd=mount.path, user=USER_ID, check=True)
+    assert [record["uid"] for record in cluster.read_feed("users", "--type", "xattr")] == [USER_ID]
+
+
+@pytest.mark.xfail(reason="only a change charges an inode's attributes", raises=AssertionError)
+def test_quota_counts_the_xattrs_of_an_earlier_release(old_cluster: Cluster) -> None:
+    with Client(old_cluster.config_path) as client:
+        client.mkdir("/tree")
+        client.mkdir("/tree/directory")
+        client.setxattr("/tree/directory", "user.large", bytes(60_000))
+    restart_all(old_cluster)
+    old_cluster.run("cluster", "upgrade")
+    old_cluster.run("quota", "set", "/tree", "--bytes", MIB)
+    assert old_cluster.run_json("quota", "list")[0]["used_bytes"] > 0
