@@ -191,13 +191,8 @@ void ClusterSimulation::ExpectLiveness() {
     return std::ranges::none_of(
         kAllPools, [&](PoolId pool_id) { return cluster_.map().pool(pool_id).is_full(); });
   };
-  const auto are_nodes_nearly_full = [&] {
-    const pb::SpaceUsage usage = simulator_.Run(cluster_.client().Call(kGetSpaceUsage, {})).value();
-    return usage.available_bytes() < usage.used_bytes() / 4;
-  };
-  if (snapshots_ != nullptr && (!simulator_.RunUntil(has_space, 1min) || are_nodes_nearly_full())) {
-    // They retain a file with which a fault has filled the nodes. A full flag clears with less
-    // space than the following steps need.
+  if (snapshots_ != nullptr && !simulator_.RunUntil(has_space, 1min)) {
+    // They retain a file with which a fault has filled the nodes.
     simulator_.driver().ReachTracePoint("workload.snapshots_deleted_on_full_pool");
     Client& client = fixture_.DrawClient();
     EXPECT_OK(simulator_.Run(snapshots_->VerifyState(client)));
