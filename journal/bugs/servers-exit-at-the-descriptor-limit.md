@@ -23,5 +23,6 @@ map service's probes and the journal's writes continue.
 ## A regression of the fix
 
 An independent test of it, by a model, saw 12 of 180 clients evicted at a limit of 256. A client's connection looked idle between two lease polls, was replaced, and its next one
-was refused. A connection that has carried an urgent request in the last 30 s is now never replaced (`ConnectionBetweenTwoLeaseRenewalsIsNotReplaced`). After a failover to a server
-that is already at its bound, the clients that it refuses are still evicted.
+was refused. A connection that has carried an urgent request in the last 30 s is now never replaced (`ConnectionBetweenTwoLeaseRenewalsIsNotReplaced`). That was not enough: a shard that
+moves to a server at its bound evicted the clients that it refused. A shard now evicts nobody while its server refuses clients (`ClientThatASuccessorRefusesIsNotEvicted`). The cost
+is that a dead client's files wait as long.

@@ -30,6 +30,8 @@ constexpr size_t kReservedConnectionDivisor = 8;
 // A client that cannot connect again loses its lease, so a connection that has carried an urgent
 // request, such as a renewal, is not idle for this long. It exceeds the timeout of an eviction.
 constexpr Duration kUrgentRetentionDuration = 30s;
+// Exceeds the interval at which a refused client connects again.
+constexpr Duration kRefusalStateDuration = 10s;
 constexpr Duration kRefusalLogInterval = 1min;
 constexpr Duration kResponsePermitTimeout = 1s;
 // A caller that stops within a payload blocks the others for at most this long.
@@ -152,6 +154,8 @@ class RpcServer::Impl {
     }
   }
 
+  bool IsRefusingClients() const { return runtime_.GetTime() < refusal_state_expiry_; }
+
   std::vector<std::string> ListPeerHosts(Role role, size_t max_count) const {
     std::vector<std::string> hosts;
     for (const auto& [peer_number, peer] : authenticated_peers_) {
@@ -227,6 +231,7 @@ class RpcServer::Impl {
     }
     if (ContainsRole(Role::kServer | Role::kAdmin, peer.key.label.role)) return true;
     kExcessConnectionCount.Increment();
+    refusal_state_expiry_ = now + kRefusalStateDuration;
     if (now >= next_refusal_log_time_) {
       next_refusal_log_time_ = runtime_.GetDeadline(kRefusalLogInterval);
       LOG(kWarning, "refusing clients such as {} at connection_count={}; raise RLIMIT_NOFILE={}",
@@ -443,6 +448,7 @@ class RpcServer::Impl {
   absl::btree_map<uint64_t, Peer*> authenticated_peers_;
   uint64_t last_peer_number_ = 0;
   absl::node_hash_map<uint16_t, RegisteredMethod> methods_;
+  TimePoint refusal_state_expiry_ = TimePoint::min();
   TimePoint next_refusal_log_time_ = TimePoint::min();
   std::deque<std::shared_ptr<Peer>> scheduled_peers_;  // Includes each that can start a request.
   Condition peer_scheduled_;
@@ -474,6 +480,8 @@ void RpcServer::SetKeyPolicy(std::function<KeyState(const KeyIdentity&)> get_key
 }
 
 void RpcServer::CloseRefusedConnections() { impl_->CloseRefusedConnections(); }
+
+bool RpcServer::IsRefusingClients() const { return impl_->IsRefusingClients(); }
 
 std::vector<std::string> RpcServer::ListPeerHosts(Role role, size_t max_count) const {
   return impl_->ListPeerHosts(role, max_count);

@@ -78,6 +78,9 @@ class RpcServer {
   // after this call.
   void CloseRefusedConnections();
 
+  // True if the limit on descriptors has refused a client in the last seconds.
+  bool IsRefusingClients() const;
+
   // Returns up to `max_count` distinct source hosts of the open connections with `role`.
   std::vector<std::string> ListPeerHosts(Role role, size_t max_count) const;
 

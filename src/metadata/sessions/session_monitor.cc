@@ -52,7 +52,8 @@ Task<> SessionMonitor::Run() {
         overdue_ids.push_back(instance_id);
       }
     }
-    if (!overdue_ids.empty() && blocklist_request.empty()) {
+    // A client that this server refuses cannot show that it is alive.
+    if (!overdue_ids.empty() && blocklist_request.empty() && !shard_.is_refusing_clients()) {
       blocklist_request.Spawn(BlocklistInstances(std::move(overdue_ids)));
     }
   }

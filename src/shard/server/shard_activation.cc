@@ -179,7 +179,8 @@ Task<Status> ShardActivation::Serve() {
       .journal_manifest = manifest_,
       .wait_for_checkpoint = std::bind_front(&Checkpointer::WaitForCheckpoint, &checkpointer),
       .previous_lease_end_time = previous_lease_end_time_,
-      .previous_write_time = previous_write_time_};
+      .previous_write_time = previous_write_time_,
+      .is_refusing_clients = [this] { return server_.rpc_server.IsRefusingClients(); }};
   const std::unique_ptr<ShardServices> services = server_.application.create_services(context);
   services_ = services.get();
   const absl::Cleanup clear_services = [this] { services_ = nullptr; };
