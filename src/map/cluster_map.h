@@ -76,6 +76,11 @@ class ClusterMap {
 
   const InstanceSet& blocklist() const { return blocklist_; }
   bool IsBlocklisted(InstanceId instance_id) const { return blocklist_.Contains(instance_id); }
+  // True if the instance was blocklisted when the feature level was raised, so that the upgrade did
+  // not check its release.
+  bool IsOutdatedInstance(InstanceId instance_id) const {
+    return outdated_instances_.Contains(instance_id);
+  }
 
   // The Find methods return nullptr for an unknown id or name.
   const Nodes& nodes() const { return nodes_; }
@@ -170,6 +175,7 @@ class ClusterMap {
   MetadataServers metadata_servers_;
   std::vector<pb::ShardAssignment> shards_;
   InstanceSet blocklist_;
+  InstanceSet outdated_instances_;
   Keys keys_;
 };
 
@@ -180,7 +186,8 @@ inline bool IsNodeWritable(const pb::NodeInfo& node, PoolId pool_id) {
 }
 
 void EncodeGroup(const ReplicaGroup& group, pb::MapDelta& delta);
-void EncodeBlocklist(const InstanceSet& instance_ids, pb::MapDelta& delta);
+void EncodeInstanceRanges(const InstanceSet& instance_ids,
+                          google::protobuf::RepeatedField<uint64_t>& bounds);
 // Adds the entries that `delta` names to `change`.
 void AccumulateChange(const pb::MapDelta& delta, MapChange& change);
 

@@ -82,8 +82,7 @@ Status ValidateGroups(const ClusterMap& map, const pb::MapDelta& delta, bool is_
   return {};
 }
 
-Status ValidateBlocklist(const pb::MapDelta& delta) {
-  const auto& bounds = delta.blocklisted_ranges();
+Status ValidateInstanceRanges(const google::protobuf::RepeatedField<uint64_t>& bounds) {
   for (int index = 0; index < bounds.size(); index += 2) {
     if (index + 1 == bounds.size() || bounds[index] > bounds[index + 1]) {
       return MakeError(ErrorCode::kCorrupt,
@@ -94,8 +93,8 @@ Status ValidateBlocklist(const pb::MapDelta& delta) {
   return {};
 }
 
-void DecodeBlocklist(const pb::MapDelta& delta, InstanceSet& instance_ids) {
-  const auto& bounds = delta.blocklisted_ranges();
+void DecodeInstanceRanges(const google::protobuf::RepeatedField<uint64_t>& bounds,
+                          InstanceSet& instance_ids) {
   for (int index = 0; index < bounds.size(); index += 2) {
     instance_ids.InsertRange(InstanceId{bounds[index]}, InstanceId{bounds[index + 1]});
   }
@@ -161,15 +160,16 @@ void EncodeGroup(const ReplicaGroup& group, pb::MapDelta& delta) {
   }
 }
 
-void EncodeBlocklist(const InstanceSet& instance_ids, pb::MapDelta& delta) {
+void EncodeInstanceRanges(const InstanceSet& instance_ids,
+                          google::protobuf::RepeatedField<uint64_t>& bounds) {
   for (const auto& [first, last] : instance_ids.ranges()) {
-    delta.add_blocklisted_ranges(ToInteger(first));
-    delta.add_blocklisted_ranges(ToInteger(last));
+    bounds.Add(ToInteger(first));
+    bounds.Add(ToInteger(last));
   }
 }
 
 void AccumulateChange(const pb::MapDelta& delta, MapChange& change) {
-  DecodeBlocklist(delta, change.blocklisted);
+  DecodeInstanceRanges(delta.blocklisted_ranges(), change.blocklisted);
   for (const auto& node : delta.nodes()) change.node_ids.push_back(NodeId{node.node_id()});
   for (const uint32_t id : delta.removed_node_ids()) change.node_ids.push_back(NodeId{id});
   for (const uint32_t id : delta.groups().group_ids()) change.group_ids.push_back(GroupId{id});
@@ -220,7 +220,10 @@ pb::MapDelta ClusterMap::ComputeDeltaFrom(const ClusterMap& base) const {
   for (const pb::ShardAssignment& shard : shards_) {
     if (IsModified(shard, base.FindShard(ShardId{shard.shard_id()}))) *delta.add_shards() = shard;
   }
-  EncodeBlocklist(blocklist_.ComputeDifference(base.blocklist_), delta);
+  EncodeInstanceRanges(blocklist_.ComputeDifference(base.blocklist_),
+                       *delta.mutable_blocklisted_ranges());
+  EncodeInstanceRanges(outdated_instances_.ComputeDifference(base.outdated_instances_),
+                       *delta.mutable_outdated_instance_ranges());
   return delta;
 }
 
@@ -242,7 +245,8 @@ Status ClusterMap::ValidateDelta(const pb::MapDelta& delta) const {
       return MakeError(ErrorCode::kCorrupt, "map delta has invalid shard_id={}", shard.shard_id());
     }
   }
-  return ValidateBlocklist(delta);
+  RETURN_IF_ERROR(ValidateInstanceRanges(delta.outdated_instance_ranges()));
+  return ValidateInstanceRanges(delta.blocklisted_ranges());
 }
 
 Status ClusterMap::ApplyDelta(const pb::MapDelta& delta) {
@@ -270,7 +274,8 @@ Status ClusterMap::ApplyDelta(const pb::MapDelta& delta) {
     shards_[shard.shard_id()] = shard;
   }
   for (const pb::KeyInfo& key : delta.keys()) keys_[key.name()] = key;
-  DecodeBlocklist(delta, blocklist_);
+  DecodeInstanceRanges(delta.blocklisted_ranges(), blocklist_);
+  DecodeInstanceRanges(delta.outdated_instance_ranges(), outdated_instances_);
   return {};
 }
 

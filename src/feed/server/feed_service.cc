@@ -63,8 +63,10 @@ Status CheckLeaseIsNotLost(const pb::FeedCursor& cursor, InstanceId instance_id,
 }
 
 // An upgrade blocklists the instances that may lack its level, but that stops no consumer.
+// A reader of release 0.3.0 supports level 2, although its requests have no `feature_level`.
 Status CheckReaderLevel(const ClusterMap& map, InstanceId instance_id, uint32_t feature_level) {
-  if (DecodeFeatureLevel(feature_level) >= map.feature_level() || !map.IsBlocklisted(instance_id))
+  if (DecodeFeatureLevel(feature_level) >= map.feature_level() ||
+      !map.IsOutdatedInstance(instance_id))
     return {};
   return MakeError(ErrorCode::kNotPermitted,
                    "instance_id={} was evicted, and may not support the cluster's "

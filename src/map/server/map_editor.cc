@@ -96,7 +96,8 @@ void MapEditor::SetHistoryId(uint64_t history_id) {
 }
 
 void MapEditor::SetFeatureLevel(FeatureLevel level) {
-  StartEdit();
+  StartEdit().outdated_instances = map_.blocklist_;
+  map_.outdated_instances_ = map_.blocklist_;
   map_.feature_level_ = level;
 }
 
@@ -156,7 +157,8 @@ pb::MapDelta MapEditor::TakeDelta() {
   for (const PoolId pool_id : edits.pool_ids) *delta.add_pools() = map_.pool(pool_id);
   for (const ShardId shard_id : edits.shard_ids) *delta.add_shards() = *map_.FindShard(shard_id);
   for (const std::string& name : edits.key_names) *delta.add_keys() = map_.keys_.at(name);
-  EncodeBlocklist(edits.blocklisted, delta);
+  EncodeInstanceRanges(edits.blocklisted, *delta.mutable_blocklisted_ranges());
+  EncodeInstanceRanges(edits.outdated_instances, *delta.mutable_outdated_instance_ranges());
   return delta;
 }
 

@@ -41,6 +41,7 @@ class MapEditor {
   void AddShard();
   pb::ShardAssignment& EditShard(ShardId shard_id);
   void SetHistoryId(uint64_t history_id);
+  // The instances that are blocklisted now become outdated: see ClusterMap::IsOutdatedInstance.
   void SetFeatureLevel(FeatureLevel level);
   void IncrementRollbackCount();
   void PutKey(const pb::KeyInfo& key);
@@ -61,6 +62,7 @@ class MapEditor {
     absl::btree_set<ShardId> shard_ids;
     absl::btree_set<std::string> key_names;
     InstanceSet blocklisted;
+    InstanceSet outdated_instances;
     bool has_restore_change;
   };
   Edits& StartEdit() { return edits_ ? *edits_ : edits_.emplace(); }

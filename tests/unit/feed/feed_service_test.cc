@@ -10,12 +10,13 @@ constexpr ShardId kShard{0};
 // One shard, with checkpoints so frequent that a few thousand records reach the archive.
 class FeedCluster {
  public:
-  explicit FeedCluster(uint64_t seed = 1)
+  explicit FeedCluster(uint64_t seed = 1, FeatureLevel level = kHighestFeatureLevel)
       : simulator(seed),
         cluster(simulator,
                 {.shard_count = 1,
                  .metadata_server_count = 3,
-                 .metadata = {.max_checkpoint_interval_bytes = 256 * kKiB}},
+                 .metadata = {.max_checkpoint_interval_bytes = 256 * kKiB},
+                 .map = {.feature_level = level}},
                 RunSyntheticFeedServer),
         pool(simulator.driver(), ShardClusterFixture::GetKeyring(Role::kConsumer)),
         client(simulator.Run(FeedClient::Connect(pool, cluster.addresses())).value()) {}
@@ -172,18 +173,49 @@ TEST_F(FeedServiceTest, BlocklistedInstanceKeepsItsLeaseAcrossFailover) {
   ExpectRead("indexer", /*start_record=*/0, 3, 10);
 }
 
-TEST_F(FeedServiceTest, BlocklistedReaderOfAnEarlierReleaseGetsNoRecord) {
-  ASSERT_OK(Register("indexer"));
-  ASSERT_OK(Produce(10));
-  pb::ReadFeedRequest request;
-  request.set_consumer_name("indexer");
-  const auto read_feed = [&] {
+class FeedUpgradeTest : public testing::Test, public FeedCluster {
+ protected:
+  FeedUpgradeTest() : FeedCluster(/*seed=*/1, FeatureLevel::kLevel1) {}
+
+  void SetUp() override {
+    ASSERT_OK(Register("indexer"));
+    ASSERT_OK(Produce(10));
+    ASSERT_OK(ReadWithoutFeatureLevel());
+  }
+  // Sends the request of releases 0.2.0 and 0.3.0.
+  Result<pb::ReadFeedResponse> ReadWithoutFeatureLevel() {
+    pb::ReadFeedRequest request;
+    request.set_consumer_name("indexer");
     return simulator.Run(CallShard(client->rpc(), cluster.follower(), kShard, kReadFeed, request));
-  };
-  EXPECT_OK(read_feed());
-  ASSERT_OK(simulator.Run(cluster.client().Blocklist({client->rpc().instance_id()})));
-  simulator.RunFor(1s);
-  EXPECT_ERROR(read_feed(), ErrorCode::kNotPermitted);
+  }
+  void EvictReader() {
+    ASSERT_OK(simulator.Run(cluster.client().Blocklist({client->rpc().instance_id()})));
+    simulator.RunFor(1s);
+  }
+  void UpgradeCluster() {
+    pb::UpgradeClusterRequest request;
+    request.set_feature_level(ToInteger(FeatureLevel::kLevel2));
+    ASSERT_OK(simulator.Run(cluster.client().Call(kUpgradeCluster, request, 1min, 1min)));
+    simulator.RunFor(1s);
+  }
+};
+
+TEST_F(FeedUpgradeTest, BlocklistedReaderOfAnEarlierReleaseGetsNoRecord) {
+  EvictReader();
+  UpgradeCluster();
+  EXPECT_ERROR(ReadWithoutFeatureLevel(), ErrorCode::kNotPermitted);
+  // Every server then loads the map from a snapshot.
+  for (SimulatedProcess* server : cluster.processes()) server->Restart();
+  for (SimulatedProcess* server : cluster.metadata_servers()) server->Restart();
+  simulator.RunFor(15s);
+  EXPECT_ERROR(ReadWithoutFeatureLevel(), ErrorCode::kNotPermitted);
+  ExpectRead("indexer", /*start_record=*/0, 1, 10);
+}
+
+TEST_F(FeedUpgradeTest, ReaderThatTheUpgradeHasCheckedOutlivesAnEviction) {
+  UpgradeCluster();
+  EvictReader();
+  EXPECT_OK(ReadWithoutFeatureLevel());
 }
 
 TEST_F(FeedServiceTest, CloseEndsOnlyItsOwnLease) {
