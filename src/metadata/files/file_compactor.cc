@@ -3,6 +3,7 @@
 #include "base/metrics.h"
 #include "metadata/capabilities/revocation_set.h"
 #include "metadata/files/rewrite_allocator.h"
+#include "metadata/peers/cut_methods.h"
 #include "metadata/tables/extent_table.h"
 #include "runtime/backoff.h"
 #include "stream/extent_map.h"
@@ -19,6 +20,7 @@ constexpr Duration kStartDelay = 10s;
 constexpr Duration kFullPoolInterval = 1s;
 constexpr Duration kRepairClassDelay = 30s;
 constexpr Duration kCopyTimeout = 60s;
+constexpr Duration kAuthorityTimeout = 2s;
 constexpr size_t kMaxScheduledFileCount = 65536;
 
 constexpr uint64_t kMinAddedExtentCount = 64;
@@ -77,6 +79,32 @@ Result<bool> ShouldRewriteExtent(std::span<const pb::Extent> extents, size_t ind
   return (index > 0 && AreMergeable(extents[index - 1], extents[index])) ||
          (index + 1 < extents.size() && AreMergeable(extents[index], extents[index + 1])) ||
          (usage != nullptr && usage->referenced_bytes() < usage->committed_length() / 2);
+}
+
+// Returns `usages`, in which each segment that only this shard's token keeps appears as if this
+// shard were its authority. The segments of an authority that does not answer stay unchanged.
+Task<std::vector<pb::SegmentUsage>> ResolveRemoteSegments(const ShardContext& shard,
+                                                          std::vector<pb::SegmentUsage> usages) {
+  absl::btree_map<ShardId, pb::EstimateReleaseRequest> requests;
+  for (const pb::SegmentUsage& usage : usages) {
+    if (usage.own_token() == 0) continue;
+    auto& request = requests[GetAuthority(SegmentId{usage.segment_id()})];
+    (*request.mutable_token_counts())[usage.segment_id()] = 1;
+  }
+  for (auto& [authority, request] : requests) {
+    request.set_source(pb::EstimateReleaseRequest::LAST_REFERENCES);
+    const auto response =
+        co_await CallPeerShard(shard, authority, kEstimateRelease, request, kAuthorityTimeout);
+    if (!response) continue;
+    for (pb::SegmentUsage& usage : usages) {
+      const auto row = response->released_usages().find(usage.segment_id());
+      if (row == response->released_usages().end()) continue;
+      usage.clear_own_token();
+      usage.set_committed_length(row->second.committed_length());
+      if (row->second.has_stripe()) *usage.mutable_stripe() = row->second.stripe();
+    }
+  }
+  co_return usages;
 }
 
 }  // namespace
@@ -349,11 +377,13 @@ Task<Result<std::vector<pb::Extent>>> FileCompactor::AdmitSegments(
     }
     return {};
   }));
+  const std::vector<pb::SegmentUsage> resolved_usages =
+      co_await ResolveRemoteSegments(shard_, usages);
   absl::btree_map<CopyEffect, GarbageSurvey::SparseSegment> copies;
   for (size_t index = 0; index < segments.size(); ++index) {
-    const pb::SegmentUsage& usage = usages[index];
+    const pb::SegmentUsage& usage = resolved_usages[index];
     const auto& [live_bytes, extents] = segments[index];
-    const bool is_retained = co_await IsRetainedAfterRelease(inode_id, usage);
+    const bool is_retained = co_await IsRetainedAfterRelease(inode_id, usages[index]);
     auto& copy = copies[GetCopyEffect(shard_.map(), usage, live_bytes, is_retained)];
     copy.live_bytes += live_bytes;
     copy.extents.insert(copy.extents.end(), extents.begin(), extents.end());
@@ -362,7 +392,8 @@ Task<Result<std::vector<pb::Extent>>> FileCompactor::AdmitSegments(
             GetCopyEffect(shard_.map(), usage, live_bytes, /*is_in_snapshot=*/false))) {
       RetainedGarbage& garbage = retained_garbage_[inode_id];
       garbage.byte_count += usage.committed_length() - live_bytes;
-      garbage.min_segment_counter = std::min(garbage.min_segment_counter, GetSegmentCounter(usage));
+      garbage.min_segment_counter =
+          std::min(garbage.min_segment_counter, GetSegmentCounter(usages[index]));
     }
   }
   std::vector<pb::Extent> extents;

@@ -78,6 +78,17 @@ class ReleaseEstimator::Page {
     });
   }
 
+  Status AddLastReferences() {
+    return VisitAll(request_.token_counts(), [&](const auto& entry) -> Status {
+      ASSIGN_OR_RETURN(const auto usage, FindUsageRow(transaction_, SegmentId{entry.first}));
+      if (usage && IsLastReference(*usage, /*removed_bytes=*/0, entry.second) &&
+          !IsSegmentInSnapshot(transaction_, *usage)) {
+        (*response_.mutable_released_usages())[entry.first] = *usage;
+      }
+      return {};
+    });
+  }
+
  private:
   bool IsExpirable(uint64_t snapshot_id) const {
     return std::ranges::binary_search(request_.expirable_ids(), snapshot_id);
@@ -170,6 +181,8 @@ Task<Result<pb::EstimateReleaseResponse>> ReleaseEstimator::EstimateRelease(
         return page.AddGarbage();
       case pb::EstimateReleaseRequest::SHARED_SEGMENTS:
         return page.AddSharedSegments();
+      case pb::EstimateReleaseRequest::LAST_REFERENCES:
+        return page.AddLastReferences();
       default:
         return MakeError(ErrorCode::kInvalidArgument, "source={} is unknown",
                          static_cast<int>(request.source()));

@@ -191,6 +191,63 @@ TEST_F(SpaceEffectsTest, FullPoolFreesTheGarbageOfAnExcludedTree) {
   EXPECT_TRUE(WaitUntilNotFull());
 }
 
+// Each source is on shard 0, and its clone on shard 1.
+class RemoteCloneTest : public testing::Test, public SpaceFixture {
+ protected:
+  RemoteCloneTest() : SpaceFixture(/*node_count=*/7) {}
+
+  void CloneSources() {
+    const std::string directory = FindDirectoryOnShard(1);
+    for (const std::string& source : sources) {
+      clones.push_back(fmt::format("{}/clone-{}", directory, clones.size()));
+      ASSERT_EQ(RunTask(CloneFile(writer(), source, clones.back())), kMiB);
+    }
+  }
+
+  void ExpectNoCopy() {
+    const double copied_bytes = GetCopiedBytes();
+    TruncateFiles(clones, kMiB / 8);
+    simulator().RunFor(1min);
+    EXPECT_EQ(GetCopiedBytes(), copied_bytes);
+  }
+
+  static double GetCopiedBytes() {
+    return GetMetricTotals().at("epochfs_metadata_compacted_bytes_total");
+  }
+
+  const std::vector<std::string> sources =
+      WriteFiles(FindDirectoryOnShard(0) + "/source", 10, kMiB);
+  std::vector<std::string> clones;
+};
+
+TEST_F(RemoteCloneTest, NearlyFullPoolFreesTheGarbageOfTheLastReference) {
+  CloneSources();
+  SetQuota(11 * kMiB);
+  RemoveFiles(sources);
+  TruncateFiles(clones, kMiB / 8);
+  simulator().RunFor(1min);
+  EXPECT_LE(GetUsedBytes(), 2 * kMiB);
+}
+
+TEST_F(RemoteCloneTest, FullPoolFreesStripesOnceTheSourcesAreRemoved) {
+  CloneSources();
+  CodeFiles();
+  FillPool();
+  ExpectNoCopy();
+  RemoveFiles(sources);
+  EXPECT_TRUE(WaitUntilNotFull());
+}
+
+TEST_F(RemoteCloneTest, SnapshotOfTheSourcesPreventsACopy) {
+  ASSERT_OK(RunTask(admin().CreateSnapshot("s")));
+  CloneSources();
+  RemoveFiles(sources);
+  FillPool();
+  ExpectNoCopy();
+  DeleteSnapshot("s");
+  EXPECT_TRUE(WaitUntilNotFull());
+}
+
 // Changes files at random, beside clones, snapshots and stripes, and knows their content.
 class RandomMix : public SpaceFixture {
  public:
