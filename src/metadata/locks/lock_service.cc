@@ -30,8 +30,8 @@ Task<Result<pb::EmptyResponse>> LockService::SetLock(CallContext& call,
       ASSIGN_OR_RETURN(const auto inode, inodes_.Load(transaction, inode_id, LockMode::kNone));
       RETURN_IF_ERROR(CheckNotPoisoned(inode));
       RETURN_IF_ERROR(transaction.ReserveOverwriteSpace());
+      transaction.OnCommit([this, inode_id] { offers_.RemoveOffers(inode_id); });
     }
-    transaction.OnCommit([this, inode_id] { offers_.RemoveOffers(inode_id); });
     return locks_.SetLock(transaction, context.session, inode_id, request.lock());
   };
   return executor_.ExecuteMutation<pb::EmptyResponse>(call, request.header(), body);
@@ -50,8 +50,8 @@ Task<Result<pb::TestLockResponse>> LockService::TestLock(CallContext& call,
     const InodeId inode_id{request.inode()};
     ASSIGN_OR_RETURN(const auto conflict,
                      locks_.TestLock(transaction, context.instance_id(), inode_id, request.lock()));
-    if (!conflict)
-      return request.should_wait() ? OfferLock(transaction, call, request, deadline) : Status{};
+    if (!conflict && !request.should_wait()) return {};
+    if (!conflict) return OfferLock(transaction, call, request, deadline, response);
     const InstanceId holder_id{conflict->instance_id()};
     response.set_is_confirmed(close_checks.HasAnswered(holder_id));
     if (poll && !call.is_cancelled) {
@@ -81,11 +81,16 @@ Task<Result<pb::TestLockResponse>> LockService::TestLock(CallContext& call,
 }
 
 Status LockService::OfferLock(Transaction& transaction, const CallContext& call,
-                              const pb::LockRequest& request, TimePoint deadline) {
-  if (call.is_cancelled || runtime_.GetTime() >= deadline) return {};
+                              const pb::LockRequest& request, TimePoint deadline,
+                              pb::TestLockResponse& response) {
+  if (call.is_cancelled) return {};
   const InodeId inode_id{request.inode()};
   ASSIGN_OR_RETURN(HeldLock requested, MakeHeldLock(call.instance_id, request.lock()));
   if (const std::optional<TimePoint> expiry_time = offers_.FindConflict(inode_id, requested)) {
+    if (runtime_.GetTime() >= deadline) {
+      *response.mutable_conflict() = request.lock();  // Unconfirmed, so the client polls again.
+      return {};
+    }
     return transaction.RetryAfter(WaitForNotification(runtime_, locks_.GetChangeCondition(inode_id),
                                                       std::min(*expiry_time, deadline)));
   }

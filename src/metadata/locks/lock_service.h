@@ -30,8 +30,10 @@ class LockService {
                                                       const pb::ReclaimLocksRequest& request);
   Task<Result<pb::GetLinkResponse>> GetLink(CallContext& call, const pb::GetLinkRequest& request);
   // For a wait whose lock is free. Fails with kRetry while another waiter has an offer for it.
+  // From `deadline` on, it reports that offer as a conflict.
   Status OfferLock(Transaction& transaction, const CallContext& call,
-                   const pb::LockRequest& request, TimePoint deadline);
+                   const pb::LockRequest& request, TimePoint deadline,
+                   pb::TestLockResponse& response);
 
   Runtime& runtime_;
   InodeTable& inodes_;

@@ -41,6 +41,18 @@ class FileLockTest : public SingleShardFixture {
     return {response.conflict().begin(), response.conflict().end()};
   }
 
+  // Starts the waits of 20 owners of `second` for the range [0, 10).
+  auto StartExclusiveWaits() {
+    std::vector<std::shared_ptr<std::optional<Result<pb::TestLockResponse>>>> waits;
+    pb::LockRequest request = MakeLockRequest(kExclusive, {0, 10});
+    request.set_should_wait(true);
+    for (uint64_t owner = 1; owner <= 20; ++owner) {
+      request.mutable_lock()->set_owner(owner);
+      waits.push_back(StartTask(second.Send(methods::kTestLock, request)));
+    }
+    return waits;
+  }
+
   RawSession& first = AddPollingSession();
   RawSession& second = AddPollingSession();
   uint64_t inode = 0;
@@ -48,13 +60,7 @@ class FileLockTest : public SingleShardFixture {
 
 TEST_F(FileLockTest, UnlockEndsOneExclusiveWaitAtATime) {
   ASSERT_OK(SetLock(first, kExclusive, {0, 10}));
-  std::vector<std::shared_ptr<std::optional<Result<pb::TestLockResponse>>>> waits;
-  pb::LockRequest request = MakeLockRequest(kExclusive, {0, 10});
-  request.set_should_wait(true);
-  for (uint64_t owner = 1; owner <= 20; ++owner) {
-    request.mutable_lock()->set_owner(owner);
-    waits.push_back(StartTask(second.Send(methods::kTestLock, request)));
-  }
+  const auto waits = StartExclusiveWaits();
   const auto count_ended_waits = [&] {
     return std::ranges::count_if(waits, [](const auto& wait) { return wait->has_value(); });
   };
@@ -67,6 +73,24 @@ TEST_F(FileLockTest, UnlockEndsOneExclusiveWaitAtATime) {
   }
   simulator.RunFor(200ms);  // The last waiter does not request its lock.
   EXPECT_EQ(count_ended_waits(), 4);
+}
+
+TEST_F(FileLockTest, OfferOutlastsARedundantUnlockAndTheDeadlineOfOtherWaits) {
+  ASSERT_OK(SetLock(first, kExclusive, {0, 10}));
+  const auto waits = StartExclusiveWaits();
+  const auto count_offers = [&] {
+    return std::ranges::count_if(
+        waits, [](const auto& wait) { return *wait && !(*wait)->value().has_conflict(); });
+  };
+  simulator.RunFor(1900ms);  // A poll ends after 2 s.
+  for (int unlock_count = 0; unlock_count < 2; ++unlock_count) {
+    ASSERT_OK(SetLock(first, kUnlock, {0, 10}));
+    simulator.RunFor(20ms);
+    EXPECT_EQ(count_offers(), 1);
+  }
+  simulator.RunFor(1s);
+  EXPECT_EQ(count_offers(), 1);
+  for (const auto& wait : waits) EXPECT_FALSE(wait->value().value().is_confirmed());
 }
 
 TEST_F(FileLockTest, RangesMergeSplitAndConvert) {
