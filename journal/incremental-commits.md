@@ -24,6 +24,7 @@ Every commit is first tried in one transaction, so ordinary commits read and wri
 ## Costs
 
 The file is locked for the duration: 9 to 12 s for a million extents in a snapshot, on a machine with a load average of 80.
+Each 8 pages wait for the journal, so [slow disks add to that](bugs/large-overwrite-was-slow-on-slow-disks.md).
 A snapshot attempt fails if that exceeds 29 s, and is repeated. A cross-shard link or rename that was prepared before the lock can report the file's intermediate size in its feed record.
 
 Release 0.3.0 ignores the journaled commit. If it takes over in between, the file has the first pages, and the client's request or the recovery of an exclusive stream completes

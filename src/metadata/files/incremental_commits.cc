@@ -12,6 +12,8 @@ namespace {
 // The keys are inode ids, and the values are of type pb::StoredCommit.
 constexpr Partition kCommitPartition{Table::kStream, 1};
 constexpr size_t kExtentsPerPage = 1024;
+// The pages that await the journal together. Their number doubles from 1 up to this.
+constexpr size_t kMaxPendingPageCount = 8;
 
 // Returns the part of `commit` that describes its writes. The request itself does the rest.
 pb::CommitStreamRequest ExtractWrites(const pb::CommitStreamRequest& commit,
@@ -97,24 +99,57 @@ Task<> IncrementalCommits::ApplyCommit(pb::StoredCommit stored) {
   const InodeId inode_id{stored.writes().inode()};
   Backoff backoff(shard_.runtime, 100ms, 5s);
   // A successor starts at the first extent again, which then replaces only itself.
-  for (std::optional position = Position(); position;) {
-    co_await shard_.store.WaitForJournalHeadroom();
-    if (position->extent_index == stored.writes().extents_size())
-      co_await inodes_.locks().ApplyDecisions(inode_id);  // The feed record has the file's link.
-    std::optional<Position> next_position;
-    const Status status = co_await shard_.store.Execute([&](Transaction& transaction) -> Status {
-      ASSIGN_OR_RETURN(next_position, ApplyPage(transaction, stored, *position));
-      return {};
-    });
-    if (status) {
-      position = next_position;
-      shard_.runtime.ReachTracePoint(position ? "commit.page_applied" : "commit.pages_completed");
-    } else {
+  std::optional position = Position();
+  for (size_t page_count = 1; position;
+       page_count = std::min(2 * page_count, kMaxPendingPageCount)) {
+    if (const Status status = co_await ApplyPages(stored, position, page_count); !status) {
       LOG(kError, "shard={} will retry the commit of inode={}: {}", shard_.shard_id, inode_id,
           status.error().message);
       co_await backoff.Wait();
     }
   }
+}
+
+Task<Status> IncrementalCommits::ApplyPages(const pb::StoredCommit& stored,
+                                            std::optional<Position>& position, size_t page_count) {
+  Status status;
+  bool has_body_ended = false;
+  Condition body_ended;
+  const auto end_body = [&] {
+    has_body_ended = true;
+    body_ended.NotifyAll();
+  };
+  const auto execute_page = [&]() -> Task<> {
+    std::optional<Position> next_position;
+    const Status page_status =
+        co_await shard_.store.Execute([&](Transaction& transaction) -> Status {
+          ASSIGN_OR_RETURN(next_position, ApplyPage(transaction, stored, *position));
+          transaction.OnCommit([&] {
+            position = next_position;
+            end_body();
+          });
+          return {};
+        });
+    if (page_status) {
+      shard_.runtime.ReachTracePoint(next_position ? "commit.page_applied"
+                                                   : "commit.pages_completed");
+    } else {
+      status = page_status;
+      end_body();
+    }
+  };
+  TaskScope pages;
+  for (; page_count > 0 && position && status; --page_count) {
+    co_await shard_.runtime.Sleep(0s);
+    co_await shard_.store.WaitForJournalHeadroom();
+    // The feed record has the file's link.
+    if (position->extent_index == stored.writes().extents_size())
+      co_await inodes_.locks().ApplyDecisions(InodeId{stored.writes().inode()});
+    pages.Spawn(execute_page());
+    while (!std::exchange(has_body_ended, false)) co_await body_ended.Wait();
+  }
+  co_await pages.Join();
+  co_return status;
 }
 
 Result<std::optional<IncrementalCommits::Position>> IncrementalCommits::ApplyPage(

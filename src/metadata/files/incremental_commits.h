@@ -43,6 +43,9 @@ class IncrementalCommits {
   Task<> JournalCommit(const pb::CommitStreamRequest& commit, StreamId stream_id);
   void SpawnCommit(pb::StoredCommit stored);
   Task<> ApplyCommit(pb::StoredCommit stored);
+  // Advances `position` by up to `page_count` pages, and only then waits until they are durable.
+  Task<Status> ApplyPages(const pb::StoredCommit& stored, std::optional<Position>& position,
+                          size_t page_count);
   // Returns the next position, or nullopt once the commit has ended.
   Result<std::optional<Position>> ApplyPage(Transaction& transaction,
                                             const pb::StoredCommit& stored, Position position);

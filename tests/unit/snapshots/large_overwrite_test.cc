@@ -112,6 +112,26 @@ TEST_P(LargeRecoveryTest, RecoveryOfADeadWriterSurvivesAFailover) {
   ExpectOverwritten();
 }
 
+class SlowJournalTest : public testing::Test, public SnapshotFixture {};
+
+TEST_F(SlowJournalTest, PagesOfAnOverwriteShareJournalWrites) {
+  constexpr uint64_t kPageCount = 30;
+  constexpr uint64_t kCount = kPageCount * 1024;
+  constexpr Duration kLatency = 40ms;
+  WriteFragments("/a/file", kCount);
+  const FileHandle file = OpenForWriting("/a/file");
+  const std::string content(2 * kCount, '#');
+  WriteAt(file, 0, content);
+  for (SimulatedProcess* node : cluster().nodes()) node->disk().SetLatency({kLatency, kLatency});
+  RunUntilTracePoint(kPageApplied);
+  const TimePoint start_time = simulator().driver().GetTime();
+  RunUntilTracePoint("commit.pages_completed");
+  // Each journal write takes at least a write and a sync of the disks.
+  EXPECT_LT((simulator().driver().GetTime() - start_time) / kLatency, 2 * (kPageCount - 1));
+  ASSERT_OK(writer().Close(file));
+  EXPECT_TRUE(ReadContent("/a/file") == content);
+}
+
 // The parameter is whether a truncation removes the extents instead of a write.
 class JournalHeadroomTest : public testing::TestWithParam<bool>, public SnapshotFixture {
  protected:
