@@ -1,4 +1,4 @@
-"""An open bug of the library at a server's limit on descriptors."""
+"""The library at a server's limit on descriptors."""
 
 import resource
 
@@ -29,8 +29,6 @@ os._exit(0)
 
 
 @pytest.mark.long_scenario
-# Not strict: the shard may stay on its server.
-@pytest.mark.xfail(reason="a successor refuses a session", raises=AssertionError, strict=False)
 def test_server_at_its_bound_on_connections_evicts_no_client(cluster: Cluster) -> None:
     for server in cluster.list_nodes("metadata"):
         assert server.pid is not None
