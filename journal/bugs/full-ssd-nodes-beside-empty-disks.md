@@ -9,7 +9,8 @@
 **Fix.** It also leaves them if fewer than three of their domains have space for the namespace, while three other domains have.
 
 **A failed first version.** With only that, one of two runs that then filled the hard disks too stayed full after everything was deleted. The last three nodes with space shared no group, so
-the pool was flagged too late for a checkpoint. While it exceeds the SSDs, it is now flagged as soon as each active group has a full member. One of two such runs without device classes stayed full in the same way; that case is open.
+the pool was flagged too late for a checkpoint. It is now flagged as soon as each active group has a full member. That rule first applied only while the pool exceeded the SSDs, but one of two such runs
+without device classes stayed full in the same way (`MetadataPoolIsFullWhileItsNodesWithSpaceShareNoGroup`, which also checks that added nodes clear the flag).
 
 **Tests.** `PoolThatFillsTheSsdsContinuesOnOtherNodes`. `MetadataPoolOnSsdsIsFullOnlyOnceOtherNodesAre` replaces a test that expected the flag beside empty disks. It requires the flag whenever no group can take a checkpoint.
 

@@ -313,13 +313,13 @@ bool UsageTracker::AreNodesExhausted(const ClusterMap& map, PoolId pool_id) cons
     if (pool_id != PoolId::kMetadata || !GetReport(NodeId{node->node_id()}).is_namespace_full())
       writable_domains.insert(node->failure_domain());
   }
-  // Outgrown SSD nodes are in many groups, and nodes with space that share none take no checkpoint.
+  // Nodes with space take no checkpoint unless they share a group.
   const auto is_group_full = [&](const ReplicaGroup& group) {
     return group.is_retired || std::ranges::any_of(group.node_ids, [&](NodeId node_id) {
              return GetReport(node_id).is_namespace_full();
            });
   };
-  const bool are_groups_full = map.pool(pool_id).exceeds_ssd_space() &&
+  const bool are_groups_full = pool_id == PoolId::kMetadata && map.HasGroups() &&
                                std::ranges::all_of(map.groups(pool_id), is_group_full);
   return (writable_domains.size() < kReplicaCount || are_groups_full) &&
          CountFailureDomains(map, is_in_service) >= kReplicaCount;

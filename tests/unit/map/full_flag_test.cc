@@ -107,6 +107,25 @@ TEST_F(FullFlagTest, MetadataPoolOnSsdsIsFullOnlyOnceOtherNodesAre) {
   EXPECT_TRUE(map().pool(PoolId::kMetadata).is_full());
 }
 
+TEST_F(FullFlagTest, MetadataPoolIsFullWhileItsNodesWithSpaceShareNoGroup) {
+  AddStorageNodes(24);
+  simulator.RunFor(10min);
+  const auto has_space = [&](NodeId node_id) {
+    return !GetServer(map().FindNode(node_id)->name()).is_namespace_full;
+  };
+  for (int index = 1; index <= 27; ++index) {
+    FakeServer& server = GetServer(fmt::format("s{}", index));
+    server.is_full = server.is_namespace_full = true;
+    simulator.RunFor(5s);
+    const bool has_group = std::ranges::any_of(map().groups(PoolId::kMetadata), [&](auto& group) {
+      return map().IsGroupWritable(group) && std::ranges::all_of(group.node_ids, has_space);
+    });
+    EXPECT_EQ(map().pool(PoolId::kMetadata).is_full(), !has_group) << "full_node_count=" << index;
+  }
+  AddStorageNodes(3);
+  EXPECT_TRUE(WaitForMap([&] { return !map().pool(PoolId::kMetadata).is_full(); }, 10s));
+}
+
 TEST_F(FullFlagTest, GroupIsCreatedForTheLastThreeNodesWithSpace) {
   AddStorageNodes(54);
   for (int index = 1; index <= 60; ++index) {
