@@ -98,6 +98,13 @@ bool IsChangeByDescriptor(const SystemCall& call) {
          (call.number == SYS_utimensat && call.arguments[1] == 0);
 }
 
+bool IsOwnerChange(const SystemCall& call) {
+#ifdef SYS_chown
+  if (call.number == SYS_chown || call.number == SYS_lchown) return true;
+#endif
+  return call.number == SYS_fchown || call.number == SYS_fchownat;
+}
+
 bool MayBeRename(const SystemCall& call) {
   if (!call.has_number()) return true;
   const PathCall* path_call = FindPathCall(call);

@@ -10,6 +10,8 @@ namespace epochfs::fuse {
 bool IsPermissionCheck(const SystemCall& call);
 // Returns true only if `call` certainly changes attributes through a descriptor.
 bool IsChangeByDescriptor(const SystemCall& call);
+// Returns true only if `call` is certainly a variant of chown.
+bool IsOwnerChange(const SystemCall& call);
 // These two are also true if the call could not be read.
 bool MayBeRename(const SystemCall& call);
 bool MayBeExclusiveRename(const SystemCall& call);

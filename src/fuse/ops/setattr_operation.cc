@@ -12,13 +12,6 @@
 namespace epochfs::fuse {
 namespace {
 
-bool IsOwnerChange(const SystemCall& call) {
-#ifdef SYS_chown
-  if (call.number == SYS_chown || call.number == SYS_lchown) return true;
-#endif
-  return call.number == SYS_fchown || call.number == SYS_fchownat;
-}
-
 // The shard clears the set-ID bits with each change of the owner, and with a change of the content
 // by any user but root. Linux also clears them for root without CAP_FSETID, and for chown(-1, -1).
 // That call sends no change, and so does the kernel before fallocate and copy_file_range.

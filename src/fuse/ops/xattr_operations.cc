@@ -1,5 +1,6 @@
 #include <linux/xattr.h>
 
+#include "fuse/caller/path_calls.h"
 #include "fuse/ops/operations.h"
 #include "map/map_follower.h"
 #include "protocol/acl.h"
@@ -39,6 +40,20 @@ Task<Status> ReplyWithAcl(Request& request, KernelNode node, std::string name, s
   co_return ReplyWithXattr(request, value, buffer_size);
 }
 
+// With FUSE_HANDLE_KILLPRIV, the kernel removes the capabilities before anything has checked that a
+// chown may clear the set-ID bits. A call that will fail that check must have no effect.
+Task<Status> CheckCapabilityRemoval(Request& request, InodeId inode) {
+  if (!IsOwnerChange(co_await ReadSystemCallOrUnknown(request, InodeId{}))) co_return {};
+  CO_ASSIGN_OR_RETURN(const pb::Attributes attributes,
+                      co_await request.client().GetAttributes(inode));
+  if (HasOwnerRights(request.caller(), attributes) ||
+      GetModeWithoutPrivileges(request.caller(), attributes) == attributes.mode()) {
+    co_return {};
+  }
+  co_return MakeError(ErrorCode::kNotPermitted, "uid={} may not clear the set-ID bits of inode={}",
+                      request.caller().uid(), inode);
+}
+
 // A `value` of nullopt removes the attribute.
 Task<Status> ChangeXattr(Request& request, KernelNode node, std::string name,
                          std::optional<std::string> value, int flags) {
@@ -51,6 +66,7 @@ Task<Status> ChangeXattr(Request& request, KernelNode node, std::string name,
   // the owner. It has checked any other removal. A shard of 0.2.0 allows that only to root.
   Credentials caller = request.caller();
   if (!value && name == kFileCapabilitiesName) {
+    CO_RETURN_IF_ERROR(co_await CheckCapabilityRemoval(request, inode));
     const bool has_level_2 =
         mount.client.map_follower().map().feature_level() >= FeatureLevel::kLevel2;
     caller = MakePrivilegedCredentials(has_level_2 ? caller.uid() : 0);

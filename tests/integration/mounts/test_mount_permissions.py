@@ -255,6 +255,19 @@ def test_only_the_owner_clears_set_id_bits_with_an_empty_chown(
     assert stat.S_IMODE((first / "file").stat().st_mode) == 0o4777
 
 
+@pytest.mark.parametrize("mode, is_permitted", [(0o4755, False), (0o755, True)])
+def test_empty_chown_removes_capabilities_only_if_it_succeeds(
+    mounted_directories: Directories, mode: int, is_permitted: bool
+) -> None:
+    first, second = mounted_directories
+    (first / "file").touch()
+    (first / "file").chmod(mode)
+    os.setxattr(first / "file", CAPABILITY_NAME, CAP_NET_RAW_VALUE)
+    command = """/usr/bin/python3 -c 'import os; os.chown("file", -1, -1)'"""
+    assert succeeds_as_user(command, second) == is_permitted
+    assert os.listxattr(first / "file") == ([] if is_permitted else [CAPABILITY_NAME])
+
+
 @pytest.mark.parametrize("command", ["truncate --size 1", "fallocate --length 100"])
 @pytest.mark.parametrize("capability, expected_mode", [("+fsetid", 0o4755), ("-fsetid", 0o755)])
 def test_root_keeps_set_id_bits_only_with_its_capability(
@@ -266,6 +279,19 @@ def test_root_keeps_set_id_bits_only_with_its_capability(
     os.setxattr(remote_path, CAPABILITY_NAME, CAP_NET_RAW_VALUE)
     subprocess.check_call(["setpriv", f"--bounding-set={capability}", *command.split(), str(path)])
     assert stat.S_IMODE(remote_path.stat().st_mode) == expected_mode
+
+
+@pytest.mark.xfail(reason="a write of uid 0 never clears the bits", raises=AssertionError)
+def test_write_by_root_without_its_capability_clears_set_id_bits(
+    mounted_directories: Directories,
+) -> None:
+    path = mounted_directories[0] / "file"
+    path.touch()
+    path.chmod(0o4755)
+    subprocess.run(
+        ["setpriv", "--bounding-set=-fsetid", "tee", "--append", path], input=b"x", check=True
+    )
+    assert stat.S_IMODE(path.stat().st_mode) == 0o755
 
 
 def test_feed_names_the_user_behind_each_side_effect(cluster: Cluster) -> None:
