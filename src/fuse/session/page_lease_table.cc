@@ -22,10 +22,10 @@ constexpr Duration kGracePeriod = 200ms;
 constexpr int kBlockedDropTimeoutMs = 10;
 // Of one inode. Each leaves a blocked process until the mount runs again.
 constexpr int kMaxSplitCount = 32;
-// The processes for halves, of all inodes. Splitting a range of dirty pages seldom finds a clean
-// one, so those files must not use up the budget of the others.
+// The processes for halves, of all inodes. A file with one dirty page takes about ten. Such files
+// must not use up the budget of the others.
 constexpr int kReadOnlySplitBudget = 2048;
-constexpr int kWritableSplitBudget = 32;
+constexpr int kWritableSplitBudget = 2048;
 constexpr Duration kForkRetryInterval = 100ms;
 // Before Linux 6.9, a request that the mount has read and not answered blocks a drop forever.
 constexpr Duration kFinalDropTimeout = 5s;

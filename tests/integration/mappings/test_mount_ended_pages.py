@@ -1,11 +1,14 @@
 """The kernel serves no cached page of a mount that has ended."""
 
+import mmap
 import os
 import select
 import signal
 import subprocess
+from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import ExitStack
+from contextlib import ExitStack, contextmanager
+from pathlib import Path
 
 import pytest
 
@@ -25,6 +28,20 @@ MAP_READ_ONLY = (
     "os.close(descriptor); descriptor = os.open(sys.argv[1], os.O_RDONLY); "
     "mapping = mmap.mmap(descriptor, 0, prot=mmap.PROT_READ)"
 )
+# A load of a dropped page would block, so this asks mincore. The timeout in seconds is below the
+# kernel's delay of a writeback, after which a blocked drop continues.
+WAIT_FOR_LAST_PAGE_DROPS = """
+import ctypes, time
+deadline = time.monotonic() + 10
+for index, mapping in enumerate(mappings):
+    last_page = ctypes.byref(ctypes.c_char.from_buffer(mapping, len(mapping) - mmap.PAGESIZE))
+    residency = ctypes.c_ubyte(1)
+    while ctypes.CDLL(None).mincore(last_page, 1, ctypes.byref(residency)) or residency.value & 1:
+        if time.monotonic() > deadline:  # An exit would wait for the stopped mount.
+            open(f"{output_directory}/{index}", "w").close()
+            break
+        time.sleep(0.01)
+"""
 
 
 def end_mount(mount: Mount, signal_number: int) -> None:
@@ -78,29 +95,54 @@ def test_unanswered_writeback_keeps_no_page_of_a_killed_mount(cluster: Cluster) 
         assert not run_reader(f"mapping[{OFFSET}]")
 
 
-def count_watchdog_processes(watchdog_id: int) -> int:
+def count_watchdog_processes(watchdog_id: int, *options: str) -> int:
     """The watchdog leads a session, in which its descendants stay."""
-    return len(subprocess.check_output(["pgrep", "--session", str(watchdog_id)]).split())
+    return len(subprocess.check_output(["pgrep", "--session", str(watchdog_id), *options]).split())
 
 
-def test_stopped_mount_takes_few_processes_for_its_dirty_files(cluster: Cluster) -> None:
-    file_count = 8
-    mount, remote_mount = cluster.mount(), cluster.mount()
-    watchdog_id = int(subprocess.check_output(["pgrep", "-P", str(mount.process.pid)]))
-    with ExitStack() as stack:
-        runners = []
-        for index in range(file_count):
-            (mount / str(index)).write_bytes(bytes(OFFSET))
-            runners.append(stack.enter_context(start_mapper(mount / str(index), 0)))
-            assert runners[-1]("import signal; signal.signal(signal.SIGBUS, signal.SIG_IGN)")
-            assert runners[-1]("mapping = mmap.mmap(descriptor, 0); mapping[:]")
+@contextmanager
+def pause_with_dirty_files(
+    mount: Mount, file_count: int, file_size: int, dirty_size: int
+) -> Iterator[Callable[[str], bool]]:
+    """Yields the runner of a process whose `mappings` have all pages, of which some are dirty."""
+    paths = [str(mount / str(index)) for index in range(file_count)]
+    for path in paths:
+        Path(path).write_bytes(bytes(file_size))
+    with start_mapper(mount / "0", 0) as run_statement, ExitStack() as stack:
+        assert run_statement("import signal; signal.signal(signal.SIGBUS, signal.SIG_IGN)")
+        assert run_statement(f"mappings = [mmap.mmap(os.open(p, os.O_RDWR), 0) for p in {paths}]")
+        assert run_statement("for mapping in mappings: mapping[:]")
         mount.pause()
         stack.callback(mount.resume)
-        for run_statement in runners:
-            assert run_statement("mapping[:] = bytes(len(mapping))")
+        assert run_statement(f"for m in mappings: m[:{dirty_size}] = bytes({dirty_size})")
+        yield run_statement
+
+
+def test_stopped_mount_bounds_the_processes_for_its_dirty_files(cluster: Cluster) -> None:
+    """Without a budget, each file would take 65."""
+    file_count, file_size, split_budget = 48, 40 * mmap.PAGESIZE, 2048
+    mount, remote_mount = cluster.mount(), cluster.mount()
+    watchdog_id = int(subprocess.check_output(["pgrep", "-P", str(mount.process.pid)]))
+    with pause_with_dirty_files(mount, file_count, file_size, dirty_size=file_size):
         (remote_mount / "0").read_bytes()  # Waits for the eviction, 2 s after the lease's end.
         wait_until(lambda: count_watchdog_processes(watchdog_id) > file_count, "the drops block")
-        assert count_watchdog_processes(watchdog_id) < 3 * file_count + 40
+        assert count_watchdog_processes(watchdog_id) < 3 * file_count + split_budget + 8
+
+
+def test_stopped_mount_drops_the_clean_pages_of_many_dirty_files(
+    cluster: Cluster, tmp_path: Path
+) -> None:
+    mount, remote_mount = cluster.mount(), cluster.mount()
+    watchdog_id = int(subprocess.check_output(["pgrep", "-P", str(mount.process.pid)]))
+    with pause_with_dirty_files(mount, 40, OFFSET, dirty_size=1) as run_statement:
+        (remote_mount / "0").read_bytes()  # Waits for the eviction.
+        wait_until(
+            lambda: count_watchdog_processes(watchdog_id, "--runstates=R,S") == 1,
+            "each drop has ended or is blocked",
+        )
+        assert run_statement(f"output_directory = {str(tmp_path)!r}")
+        assert run_statement(f"exec({WAIT_FOR_LAST_PAGE_DROPS!r})")
+    assert not os.listdir(tmp_path), "these files have kept their last page"
 
 
 def test_lost_store_does_not_end_a_mount_that_read_the_mapping(cluster: Cluster) -> None:
