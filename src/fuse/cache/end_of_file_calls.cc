@@ -51,7 +51,7 @@ Task<Result<bool>> MayBeRollback(EndOfFileCall context, uint64_t size) {
   const auto& [request, client, kernel_sizes, file, node] = context;
   if (!kernel_sizes.MayBeCachedSize(node, size)) co_return false;
   CO_ASSIGN_OR_RETURN(SystemCall call, co_await ReadSystemCall(request, node.inode()));
-  call = ConfirmSystemCall(request, call);
+  CO_ASSIGN_OR_RETURN(call, co_await ConfirmSystemCall(request, call));
   if (call.type != SystemCall::Type::kUnknown && call.type != SystemCall::Type::kKernelThread)
     co_return call.type != SystemCall::Type::kSynchronous;
   // Before ftruncate, but not before a rollback, the kernel looks for capabilities to remove.
@@ -77,8 +77,9 @@ Task<Result<uint64_t>> WriteOrAppend(EndOfFileCall context, uint64_t offset, Wri
 
   CO_ASSIGN_OR_RETURN(SystemCall call, co_await ReadSystemCall(request, node.inode()));
   // Only the cached size can be the offset of an append.
-  if (may_be_cached_size || has_append_flag || call.write_flags != 0)
-    call = ConfirmSystemCall(request, call);
+  if (may_be_cached_size || has_append_flag || call.write_flags != 0) {
+    CO_ASSIGN_OR_RETURN(call, co_await ConfirmSystemCall(request, call));
+  }
   if (call.type == SystemCall::Type::kSynchronous || call.type == SystemCall::Type::kKernelThread) {
     co_return co_await write(/*is_append=*/(call.write_flags & RWF_APPEND) != 0 ||
                              (has_append_flag && (call.write_flags & kNoAppendWriteFlag) == 0));

@@ -65,8 +65,10 @@ class CallerInspector {
   virtual bool IsBlockedOnPage(pid_t thread_id) = 0;
   // Returns nullopt for a thread that has yet to block. The type is relative to `inode`.
   virtual std::optional<SystemCall> ReadSystemCall(pid_t thread_id, InodeId inode) = 0;
-  // Returns whether the thread's kernel stack has a function whose name has one of `prefixes`.
-  virtual bool IsInKernelFunction(pid_t thread_id, std::span<const std::string_view> prefixes) = 0;
+  // Returns whether the thread's kernel stack has a function whose name has one of `prefixes`,
+  // or nullopt if the stack is unreadable or incomplete.
+  virtual std::optional<bool> IsInKernelFunction(pid_t thread_id,
+                                                 std::span<const std::string_view> prefixes) = 0;
   // Returns the descriptors of files with a path.
   virtual std::vector<int> ListDescriptors(pid_t thread_id) = 0;
   // `descriptor` may be AT_FDCWD. Returns an empty path on failure.

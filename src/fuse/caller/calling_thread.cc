@@ -59,12 +59,24 @@ Task<Result<SystemCall>> ReadSystemCall(CallingThread& request, InodeId inode) {
                       request.thread_id());
 }
 
-SystemCall ConfirmSystemCall(CallingThread& request, const SystemCall& call) {
+std::optional<bool> IsInterruptedByIoUring(CallingThread& request, const SystemCall& call) {
   using enum SystemCall::Type;
-  const bool is_io_uring =
-      (call.type == kSynchronous || call.type == kAio) && !request.is_answered() &&
-      request.inspector().IsInKernelFunction(request.thread_id(), kIoUringFunctions);
-  return is_io_uring ? SystemCall{.type = kIoUring} : call;
+  if ((call.type != kSynchronous && call.type != kAio) || request.is_answered()) return false;
+  return request.inspector().IsInKernelFunction(request.thread_id(), kIoUringFunctions);
+}
+
+Task<Result<SystemCall>> ConfirmSystemCall(CallingThread& request, SystemCall call) {
+  using enum SystemCall::Type;
+  if (const std::optional<bool> is_io_uring = IsInterruptedByIoUring(request, call))
+    co_return *is_io_uring ? SystemCall{.type = kIoUring} : call;
+  const auto lacks_queue = [](CallerInspector& inspector, pid_t thread_id) {
+    const std::optional<IoUringQueues> queues = inspector.ReadIoUringQueues(thread_id);
+    return queues && !queues->has_queue;
+  };
+  if ((co_await request.InspectMemory(lacks_queue)).value_or(false)) co_return call;
+  if (request.is_answered())
+    co_return MakeError(ErrorCode::kInterrupted, "thread_id={} was killed", request.thread_id());
+  co_return SystemCall{.type = kIoUring, .is_type_assumed = true};
 }
 
 Task<SystemCall> ReadSystemCallOrUnknown(CallingThread& request, InodeId inode) {

@@ -87,20 +87,26 @@ std::string ReadThreadFile(pid_t thread_id, std::string_view name) {
   return ReadProcFile(fmt::format("/proc/{}/{}", thread_id, name)).value_or("");
 }
 
+bool HasFrame(std::string_view stack, std::span<const std::string_view> prefixes) {
+  return std::ranges::any_of(prefixes, [&](std::string_view prefix) {
+    return stack.contains(fmt::format("] {}", prefix));
+  });
+}
+
 // The stack of a thread that is on a CPU is empty or cut short. One that a signal or a completion
-// has woken from its wait for a reply sleeps again within microseconds.
-std::string ReadKernelStack(pid_t thread_id) {
+// has woken from its wait for a reply sleeps again within microseconds. Returns nullopt without a
+// complete stack.
+std::optional<std::string> ReadKernelStack(pid_t thread_id) {
   constexpr Duration kTimeout = 100ms;
   constexpr auto kEntryFrames =
-      std::to_array<std::string_view>({"] entry_", "] asm_", "] ret_from_fork"});
+      std::to_array<std::string_view>({"entry_", "asm_", "el0", "ret_from_fork"});
   const auto deadline = std::chrono::steady_clock::now() + kTimeout;
   while (true) {
+    // The reader itself can be preempted, so the last attempt starts after the deadline.
+    const bool is_last_attempt = std::chrono::steady_clock::now() >= deadline;
     auto stack = ReadProcFile(fmt::format("/proc/{}/stack", thread_id));
-    if (!stack) return "";
-    const auto has_frame = [&](std::string_view frame) { return stack->contains(frame); };
-    if (std::ranges::any_of(kEntryFrames, has_frame) ||
-        std::chrono::steady_clock::now() >= deadline)
-      return *std::move(stack);
+    if (stack && HasFrame(*stack, kEntryFrames)) return *std::move(stack);
+    if (!stack || is_last_attempt) return std::nullopt;
     sched_yield();
   }
 }
@@ -211,11 +217,10 @@ class ProcInspector final : public CallerInspector {
     return ParseSystemCall(text, thread_id, inode);
   }
 
-  bool IsInKernelFunction(pid_t thread_id, std::span<const std::string_view> prefixes) override {
-    const std::string stack = ReadKernelStack(thread_id);
-    return std::ranges::any_of(prefixes, [&](std::string_view prefix) {
-      return stack.contains(fmt::format("] {}", prefix));
-    });
+  std::optional<bool> IsInKernelFunction(pid_t thread_id,
+                                         std::span<const std::string_view> prefixes) override {
+    return ReadKernelStack(thread_id).transform(
+        [&](const std::string& stack) { return HasFrame(stack, prefixes); });
   }
 
   // The fdinfo of a ring or an epoll instance takes a lock that the caller may hold.
@@ -322,7 +327,7 @@ SystemCall ProcInspector::ParseSystemCall(std::string_view text, pid_t thread_id
   const bool is_synchronous =
       inode != InodeId{} && std::ranges::count(kSynchronousCalls, number) != 0 &&
       (std::ranges::any_of(std::span(fields).subspan(1, descriptor_count), refers_to_inode) ||
-       IsInKernelFunction(thread_id, kSynchronousFunctions));
+       IsInKernelFunction(thread_id, kSynchronousFunctions).value_or(false));
   if (!is_synchronous && may_be_32_bit) return call;
   if (is_synchronous) call.type = kSynchronous;
   if (is_synchronous && number == SYS_pwritev2)

@@ -71,7 +71,8 @@ Task<Result<SplitReads::SnapshotPointer>> SplitReads::ReadSnapshot(CallingThread
                                                                    size_t size) {
   CO_ASSIGN_OR_RETURN(const SystemCall call, co_await ReadSystemCall(request, file.inode));
   const uint64_t call_size = co_await ReadCallSize(request, call);
-  if (call_size <= size || ConfirmSystemCall(request, call).type != call.type ||
+  // Without the stack, a snapshot keeps the call atomic. Its first part suits any read at `offset`.
+  if (call_size <= size || IsInterruptedByIoUring(request, call).value_or(false) ||
       co_await ReadCallOffset(request, call, file.inode) != offset)
     co_return nullptr;
   auto snapshot = std::make_unique<Snapshot>();

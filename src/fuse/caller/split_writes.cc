@@ -30,8 +30,15 @@ Task<Result<SplitWrites::PreparedWrite>> SplitWrites::PrepareWrite(CallingThread
   if (!MayBeSplit(SystemCall(), data.size()) && !files_[file].remainders.contains(thread_id))
     co_return PreparedWrite{.data = data};
   CO_ASSIGN_OR_RETURN(SystemCall call, co_await ReadSystemCall(request, inode));
-  if (MayBeSplit(call, data.size()) || MayFillRequest(data.size(), max_request_page_count_))
-    call = ConfirmSystemCall(request, call);
+  if (MayBeSplit(call, data.size()) || MayFillRequest(data.size(), max_request_page_count_)) {
+    CO_ASSIGN_OR_RETURN(call, co_await ConfirmSystemCall(request, call));
+  }
+  if (call.is_type_assumed) {
+    constexpr std::string_view kReason =
+        "its process uses io_uring and its kernel stack is unreadable, so it may not be atomic";
+    request.LogRefusal(inode, kReason);
+    co_return MakeError(ErrorCode::kUnsupported, "{}", kReason);
+  }
   if (const auto remainder = ContinueCall(file, thread_id, call, offset, data.size())) {
     if (!remainder->is_applied) co_return PreparedWrite{.data = data};
     // A registered buffer keeps its pages after its address has got other ones.

@@ -27,7 +27,8 @@ struct SystemCall {
   std::array<uint64_t, 5> arguments{};
   // The caller's pointers have 32 bits. `number` is still that of the 64-bit call.
   bool is_32_bit = false;
-  bool is_page_fault = false;  // The thread is blocked outside any call.
+  bool is_page_fault = false;    // The thread is blocked outside any call.
+  bool is_type_assumed = false;  // For kIoUring: it can also be a synchronous or AIO call.
 
   bool has_number() const { return number != kUnknownNumber; }
   // Equal for all requests of one call.

@@ -127,7 +127,7 @@ FoundBuffers FindIoUringBuffers(CallerInspector& inspector, pid_t thread_id,
   }
   // A linked or repeated write runs later, beside the unconsumed entries of other writes.
   if (!is_io_uring || queues.is_worker ||
-      !inspector.IsInKernelFunction(thread_id, kSubmissionFunctions)) {
+      !inspector.IsInKernelFunction(thread_id, kSubmissionFunctions).value_or(false)) {
     unconsumed_writes.clear();
   }
   if (!unconsumed_writes.empty() && !has_longer_write) return BufferList();

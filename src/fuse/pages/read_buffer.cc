@@ -29,7 +29,7 @@ MappedRanges FindMappedRanges(pid_t thread_id, dev_t device, const BufferList& b
 Task<Result<MappedRanges>> StoreInCurrentPages(CallingThread& request, dev_t device, InodeId inode,
                                                uint64_t offset, const BytesList& data) {
   CO_ASSIGN_OR_RETURN(SystemCall call, co_await ReadSystemCall(request, inode));
-  call = ConfirmSystemCall(request, call);
+  CO_ASSIGN_OR_RETURN(call, co_await ConfirmSystemCall(request, call));
   const std::optional<uint64_t> call_offset = co_await ReadCallOffset(request, call, inode);
   if (!call_offset || offset < *call_offset) co_return MappedRanges();
   // The earlier requests of the same call have filled the start of its buffers.

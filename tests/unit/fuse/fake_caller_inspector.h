@@ -44,7 +44,7 @@ class FakeCallerInspector final : public CallerInspector {
     std::optional<IoUringQueues> queues = IoUringQueues();
     const void* unreadable_address = nullptr;
     const void* stalled_address = nullptr;  // Reading it would block the reader.
-    std::string_view kernel_function = "io_submit_sqes";
+    std::optional<std::string_view> kernel_function = "io_submit_sqes";  // Unset if unreadable.
     bool is_in_exec = false;  // Reading its call or wait channel would block the reader.
   };
 
@@ -70,8 +70,10 @@ class FakeCallerInspector final : public CallerInspector {
     const Thread& thread = LockThread(thread_id);
     return thread.state == ThreadState::kRunning ? std::nullopt : std::optional(thread.call);
   }
-  bool IsInKernelFunction(pid_t thread_id, std::span<const std::string_view> prefixes) override {
-    return std::ranges::count(prefixes, LockThread(thread_id).kernel_function) > 0;
+  std::optional<bool> IsInKernelFunction(pid_t thread_id,
+                                         std::span<const std::string_view> prefixes) override {
+    return LockThread(thread_id).kernel_function.transform(
+        [&](std::string_view name) { return std::ranges::count(prefixes, name) > 0; });
   }
   std::vector<int> ListDescriptors(pid_t thread_id) override {
     std::vector<int> descriptors;

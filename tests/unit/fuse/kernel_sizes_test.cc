@@ -222,6 +222,28 @@ TEST_F(EndOfFileCallTest, IoUringRollbackAtTheEndOfAnotherCallKeepsTheRemoteAppe
   EXPECT_EQ(ReadContent(), "abcdefgh");
 }
 
+TEST_F(EndOfFileCallTest, WriteWithAnUnreadableStackAndAQueueKeepsTheRemoteAppend) {
+  GetThread(kThread) = {.queues = IoUringQueues{.has_queue = true}, .kernel_function = {}};
+  EXPECT_ERROR(WriteAtFormerEnd({.type = SystemCall::Type::kSynchronous, .number = SYS_pwrite64}),
+               ErrorCode::kInterrupted);
+  EXPECT_EQ(ReadContent(), "abcdefgh");
+}
+
+TEST_F(EndOfFileCallTest, RollbackWithAnUnreadableStackAndUnknownQueuesKeepsTheRemoteAppend) {
+  GetThread(kThread) = {.queues = std::nullopt, .kernel_function = {}};
+  pb::AttributeChanges changes;
+  changes.set_size(6);
+  const SystemCall call{.type = SystemCall::Type::kSynchronous, .number = SYS_pread64};
+  EXPECT_ERROR(simulator_.Run(TruncateOpenFile(BeginCall(call), changes)), ErrorCode::kInterrupted);
+  EXPECT_EQ(ReadContent(), "abcdefgh");
+}
+
+TEST_F(EndOfFileCallTest, AppendWithoutAQueueNeedsNoStack) {
+  GetThread(kThread).kernel_function.reset();
+  EXPECT_OK(WriteAtFormerEnd({.type = SystemCall::Type::kSynchronous, .write_flags = RWF_APPEND}));
+  EXPECT_EQ(ReadContent(), "abcdefghX");
+}
+
 TEST_F(EndOfFileCallTest, RollbackOfAFailedAioWriteKeepsTheRemoteAppend) {
   pb::AttributeChanges changes;
   changes.set_size(6);

@@ -54,15 +54,21 @@ TEST(ProcInspectorTest, FindsTheKernelFunctionOfAThreadThatWakesBriefly) {
   });
   const FileDescriptor writer(descriptors[1]);  // Its close ends the thread.
   const pid_t thread_id = started.get_future().get();
-  while (!GetProcInspector().IsInKernelFunction(thread_id, kPrefixes)) std::this_thread::yield();
+  while (GetProcInspector().IsInKernelFunction(thread_id, kPrefixes) != true)
+    std::this_thread::yield();
   size_t miss_count = 0;
   for (size_t index = 0; index < kChunkCount; ++index) {
     ASSERT_EQ(write(writer.get(), chunk.data(), chunk.size()), chunk.size());
     for (int repetition = 0; repetition < 10; ++repetition) {
-      if (!GetProcInspector().IsInKernelFunction(thread_id, kPrefixes)) ++miss_count;
+      if (GetProcInspector().IsInKernelFunction(thread_id, kPrefixes) != true) ++miss_count;
     }
   }
   EXPECT_EQ(miss_count, 0);
+}
+
+TEST(ProcInspectorTest, KernelFunctionIsUnknownWithoutAStack) {
+  constexpr std::array<std::string_view, 1> kPrefixes{"vfs_read"};
+  EXPECT_EQ(GetProcInspector().IsInKernelFunction(/*thread_id=*/0, kPrefixes), std::nullopt);
 }
 
 TEST(ProcInspectorTest, ReadsTheCallOfABlockedThread) {

@@ -237,6 +237,15 @@ TEST_F(SplitWritesTest, IoUringWriteAtTheEndOfAnotherWriteDoesNotTakeItsBuffer) 
   EXPECT_ERROR(PrepareWrite(0), ErrorCode::kUnsupported);
 }
 
+TEST_F(SplitWritesTest, CallWithAnUnreadableStackIsWholeWithoutAQueueAndRefusedWithOne) {
+  BeginCall(2 * part_size_);
+  writer_.kernel_function.reset();
+  EXPECT_EQ(PrepareWrite(0), 2 * part_size_);
+  EXPECT_EQ(PrepareWrite(part_size_), 0);
+  writer_.queues->has_queue = true;
+  EXPECT_ERROR(PrepareWrite(0), ErrorCode::kUnsupported);
+}
+
 class AioBatchTest : public SplitWritesTest {
  protected:
   void AddAppend(std::vector<iovec> buffers) {
