@@ -16,9 +16,14 @@ Task<> RecordInterruptedWriters(MountState& mount) {
     }
   }
   if (flushed_inodes.empty()) co_return;
-  const auto users = co_await ComputeOnWorker(
-      mount.runtime, std::bind_front(FindFileUsers, mount.device, std::move(flushed_inodes)));
-  for (const auto& [inode, user] : users) mount.client.RecordInterruptedWriter(inode);
+  // The scan can block on a process that waits for this mount, until the connection has ended.
+  constexpr Duration kScanTimeout = 20s;
+  const auto users = co_await mount.runtime.RunWithTimeout(
+      ComputeOnWorker(mount.runtime, std::bind_front(FindFileUsers, mount.device, flushed_inodes)),
+      kScanTimeout);
+  for (const InodeId inode : flushed_inodes) {
+    if (!users || users->contains(inode)) mount.client.RecordInterruptedWriter(inode);
+  }
 }
 
 }  // namespace epochfs::fuse
