@@ -15,6 +15,12 @@ Those count toward the revocation's 12 s. With 600 MiB of dirty pages on an over
 
 **Test.** `test_read_that_causes_a_failed_writeback_gets_no_old_bytes`.
 
+## A regression of the fix
+
+An independent test of it, by a model, stored to every second page of 64 MiB. The 7,000 reports took over a minute, and the mount was evicted. The grant now ends 8 s after the
+refusal at the latest (`test_scattered_stores_on_full_nodes_evict_no_mount`). Beyond that, other clients read the old bytes until the report, as before the fix. Merging the reports
+would close that window.
+
 ## What remains
 
 The bytes of a lost page that no store changed still give `EIO`. These options were rejected by reasoning, and none was built:

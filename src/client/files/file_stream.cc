@@ -8,6 +8,9 @@
 namespace epochfs {
 namespace {
 
+// Thousands of scattered lost pages take longer to report than a revocation may, and an eviction
+// would lose the mount's other stores and locks too.
+constexpr Duration kLossReportTimeout = 8s;
 // These bound the work of a recovery, the size of a commit and the delay of a feed record.
 constexpr Duration kCommitInterval = 3s;
 constexpr size_t kMaxUncommittedExtentCount = 512;
@@ -188,6 +191,10 @@ Task<Result<uint64_t>> FileStream::Write(std::optional<uint64_t> offset, WriteDa
       co_await CancelRefusedWrite();
     } else {
       writeback_refusal_ = std::unexpected(result.error());
+      if (!report_timer_.is_armed()) {
+        context_.runtime.StartTimer(report_timer_, context_.runtime.GetDeadline(kLossReportTimeout),
+                                    [this] { failed_.Set(); });
+      }
     }
     co_return std::unexpected(result.error());
   }

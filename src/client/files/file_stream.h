@@ -132,6 +132,7 @@ class FileStream final : private SegmentAllocator {
   // Fails all later writes. The grant lasts until the pages are released, so that no other client
   // uses the file before the mount has reported the lost ranges.
   Status writeback_refusal_;
+  Timer report_timer_;  // Ends that wait.
   Condition use_ended_;
   Event failed_;  // writer_ accepts no more writes.
   Event close_requested_;

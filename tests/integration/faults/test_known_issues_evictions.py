@@ -19,13 +19,9 @@ from mounts.test_mount_eviction import start_mapper
 pytestmark = pytest.mark.long_scenario
 
 
-@requires_shared_mappings
-# Not strict: the reserve may take enough of the pages.
-@pytest.mark.xfail(reason="each lost page takes a commit", raises=AssertionError, strict=False)
-def test_scattered_stores_on_full_nodes_evict_no_mount(
-    unstarted_cluster: Cluster, disk_faults: DiskFaultInjector
-) -> None:
-    cluster, size = unstarted_cluster, 64 << 20
+def read_scattered_stores(cluster: Cluster, disk_faults: DiskFaultInjector) -> set[bytes]:
+    """Store 1 to every second page on full nodes, and return the bytes that another mount reads."""
+    size, results = 64 << 20, set()
     options = *MINIMAL_CLUSTER_OPTIONS, "--storage-quota", "128MiB"
     cluster.start_all(*options, environment=disk_faults.environment)
     first, second = cluster.mount(), cluster.mount()
@@ -39,10 +35,30 @@ def test_scattered_stores_on_full_nodes_evict_no_mount(
         for name in cluster.list_node_names("storage"):
             disk_faults.set_fault(name, DiskFault(write_delay_ms=10))
         run_statement(f"for offset in range(0, {size}, {2 * mmap.PAGESIZE}): mapping[offset] = 1")
-        with suppress(OSError):
-            os.pread(file.fileno(), 1, size - 2 * mmap.PAGESIZE)
-        run_statement("os._exit(0)")
-    assert cluster.list_instance_ids(first.path) == instance_ids
+        for offset in reversed(range(0, size, size // 8)):
+            with suppress(OSError):
+                results.add(os.pread(file.fileno(), 1, offset))
+        if cluster.list_instance_ids(first.path) != instance_ids:
+            pytest.fail("the mount was evicted")
+        first.kill()  # Its remaining reports would take minutes.
+    return results
+
+
+@requires_shared_mappings
+def test_scattered_stores_on_full_nodes_evict_no_mount(
+    unstarted_cluster: Cluster, disk_faults: DiskFaultInjector
+) -> None:
+    assert read_scattered_stores(unstarted_cluster, disk_faults) <= {b"\0", b"\1"}
+    assert unstarted_cluster.get_status()["recent_evictions"] == []
+
+
+@requires_shared_mappings
+# Not strict: the reserve may take enough of the pages.
+@pytest.mark.xfail(reason="each lost page takes a commit", raises=AssertionError, strict=False)
+def test_scattered_lost_stores_give_no_old_bytes(
+    unstarted_cluster: Cluster, disk_faults: DiskFaultInjector
+) -> None:
+    assert b"\0" not in read_scattered_stores(unstarted_cluster, disk_faults)
 
 
 # Not strict: the refused clients may stop their attempts.
