@@ -13,6 +13,7 @@ An entry describes its own time, and the [manual](../README.md#documentation) th
 - [The comparison with CephFS and MooseFS](comparison-with-peers.md)
 - [What the fixes after 0.1.0 cost the main job](cost-of-fixes.md)
 - [What the fixes after 7726553 cost](cost-of-correctness.md)
+- [What the fixes after 0.3.0 cost](cost-of-fixes-after-0.3.0.md)
 - [What the mount's redesign cost](cost-of-the-mount-redesign.md)
 - [Where the time goes](where-the-time-goes.md)
 

@@ -62,3 +62,11 @@ Descriptors and threads levelled off. A mount keeps up to 400 files of `/proc` o
 In the second row, the two independent clusters had several of their longest calls in the same seconds, one of them while none of its servers was restarting. No takeover took over 1 s.
 So those stalls were the host's. The original failure was not reproduced, no cause in the system was found, and the test is unchanged. A takeover takes 0.9 s, of which 0.75 s is the
 previous server's lease.
+
+## `ESTALE` from `link`
+
+`test_crash_in_cross_shard_transaction[deciding]` failed once at a load average near 200, with one `ESTALE` in 26,348 calls. A `link` waited 1 s for the failover, while other clients renamed
+and removed the same names. The cause is unknown, and the checker is unchanged.
+
+The first guess was a source that was removed during both of the kernel's attempts, as [with `chmod`](bugs/chmod-beside-two-removals.md). A test refuted it: a link to a deleted inode gives `ENOENT`.
+The remaining candidate, from reading only, is the `ESTALE` that `FindUsableEntry` gives for a name that may be a new target, if the kernel has already used its one restart. That code is the same in 0.3.0.
