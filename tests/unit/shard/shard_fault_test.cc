@@ -270,6 +270,7 @@ TEST(ShardFaultTest, NeverCommitsADamagedCheckpoint) {
   server.disk().FindFile(newest_table)->CorruptByte(100);
   ASSERT_TRUE(test.RunUntilTracePoint("shard.checkpoint_committed"));
   EXPECT_EQ(test.simulator.GetTracePointCount("shard.damaged_replica_discarded"), 1);
+  EXPECT_EQ(test.simulator.GetTracePointCount("shard.server_rejoining"), 1);
   server.Crash();
   server.disk().Erase();
   server.Restart();
