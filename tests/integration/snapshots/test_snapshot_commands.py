@@ -116,7 +116,9 @@ def run_backup_script(cluster: Cluster, source: Path, backup: Path, before_rsync
         "EPOCHFS_CONFIG": str(cluster.config_path),
         "STATE_DIRECTORY": str(backup.parent / "state"),
     }
-    command: list[str | Path] = ["sh", "-c", script, "sh", source, backup]
+    # A shell cannot trap a signal that it inherits as ignored, like SIGINT in a background job.
+    command: list[str | Path] = ["env", "--default-signal", "sh", "-c", script, "sh"]
+    command += [source, backup]
     return subprocess.run(command, env=environment, start_new_session=True).returncode
 
 
