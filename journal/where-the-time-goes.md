@@ -17,6 +17,8 @@ share what 4,000 do not. So, with 4,000 mounts, 32 metadata servers and 600 stor
 10. Do fewer probes of a late server shorten the start of a burst and a takeover? Only thousands of clients on this network have shown that loop.
 11. With bounded probes and mounts that [stay efficient under overload](overloaded-hosts.md), do 20,000 files/s hold for 5 minutes, and how many client hosts still fall behind? How long do the three losses stall calls at 90% of that rate?
     One machine has neither the steal time, nor the network's cost, nor 4,000 sessions to reconnect.
+12. Which functions, wake-ups and packets make up a file's 14 ms on such hosts, whose 36 mounts each handle 5 files/s? A twelfth of the size, with the same load per host, answers that.
+13. On the same machines, how do 0.3.0 and the build with less work per file compare: in 5 minutes at 20,000 files/s, at saturation, and when hosts are lost?
 
 An eighth of the size has twice predicted too little (`lab-size-mounts.md`, `uneven-machines.md`).
 
