@@ -6,6 +6,7 @@ import shutil
 import subprocess
 from datetime import datetime, timezone
 from pathlib import Path
+from typing import Any
 
 import pytest
 
@@ -122,6 +123,18 @@ def run_backup_script(cluster: Cluster, source: Path, backup: Path, before_rsync
     return subprocess.run(command, env=environment, start_new_session=True).returncode
 
 
+def describe_backup(backup: Path) -> dict[str, Any]:
+    """Omit the script's marker."""
+    entries = describe_tree(backup).items()
+    return {path: value for path, value in entries if not path.startswith(".epochfs-backup-")}
+
+
+def write_version(path: Path, content: str) -> None:
+    path.parent.mkdir(exist_ok=True)
+    path.write_text(content)
+    os.utime(path, (500_000_000, 500_000_000))
+
+
 def test_backup_script_of_the_manual(
     shared_cluster: Cluster, shared_mounts: tuple[Mount, Mount], tmp_path: Path
 ) -> None:
@@ -131,7 +144,7 @@ def test_backup_script_of_the_manual(
         expected = describe_tree(source)
         # The live tree changes, as under a running job.
         assert run_backup_script(shared_cluster, source, backup, f"date >> {source}/log") == 0
-        assert describe_tree(backup) == expected != describe_tree(source)
+        assert describe_backup(backup) == expected != describe_tree(source)
         (source / removed_name).unlink()
     assert not (source / ".snapshots").exists()
 
@@ -140,19 +153,13 @@ def test_backup_script_transfers_exactly_the_changed_files(
     shared_cluster: Cluster, mounted_directories: tuple[Path, Path], tmp_path: Path
 ) -> None:
     source, backup = mounted_directories[0], tmp_path / "backup"
-
-    def write_version(name: str, content: str) -> None:
-        (source / name).parent.mkdir(exist_ok=True)
-        (source / name).write_text(content)
-        os.utime(source / name, (500_000_000, 500_000_000))
-
     for index, name in enumerate(["#file\n", "old/file", "new/file", "type/file", "unchanged"]):
-        write_version(name, f"1.0.{index}")
+        write_version(source / name, f"1.0.{index}")
     assert run_backup_script(shared_cluster, source, backup) == 0
     inode = (backup / "unchanged").stat().st_ino
-    write_version("#file\n", "2.0.0")
+    write_version(source / "#file\n", "2.0.0")
     shutil.rmtree(source / "type")
-    write_version("type", "2.0.1")
+    write_version(source / "type", "2.0.1")
     (source / "old").rename(source / "temporary")
     (source / "new").rename(source / "old")
     (source / "temporary").rename(source / "new")
@@ -160,8 +167,40 @@ def test_backup_script_transfers_exactly_the_changed_files(
     assert run_backup_script(shared_cluster, source, backup, "exit 1") != 0
     for _ in range(2):
         assert run_backup_script(shared_cluster, source, backup) == 0
-        assert describe_tree(backup) == describe_tree(source)
+        assert describe_backup(backup) == describe_tree(source)
         assert (backup / "unchanged").stat().st_ino == inode
+
+
+def test_backup_script_updates_each_of_two_alternating_disks(
+    shared_cluster: Cluster, mounted_directories: tuple[Path, Path], tmp_path: Path
+) -> None:
+    source, backup = mounted_directories[0], tmp_path / "backup"
+    write_version(source / "unchanged", "1.0")
+    inodes: dict[str, int] = {}
+    for disk_name, version in ("first", "1.0"), ("second", "2.0"), ("first", ""), ("second", ""):
+        if version:
+            write_version(source / "file", version)
+        (tmp_path / disk_name).mkdir(exist_ok=True)
+        (tmp_path / disk_name).rename(backup)
+        assert run_backup_script(shared_cluster, source, backup) == 0
+        assert describe_backup(backup) == describe_tree(source)
+        inode = (backup / "unchanged").stat().st_ino
+        assert inodes.setdefault(disk_name, inode) == inode
+        backup.rename(tmp_path / disk_name)
+
+
+def test_backup_script_updates_a_destination_that_was_rolled_back(
+    shared_cluster: Cluster, mounted_directories: tuple[Path, Path], tmp_path: Path
+) -> None:
+    source, backup = mounted_directories[0], tmp_path / "backup"
+    for version in "1.0", "2.0":
+        write_version(source / "file", version)
+        assert run_backup_script(shared_cluster, source, backup) == 0
+        subprocess.run(["cp", "-al", backup, tmp_path / version], check=True)
+    shutil.rmtree(backup)
+    (tmp_path / "1.0").rename(backup)
+    assert run_backup_script(shared_cluster, source, backup) == 0
+    assert describe_backup(backup) == describe_tree(source)
 
 
 def test_signal_to_the_backup_scripts_group_ends_no_snapshot_command(
@@ -188,7 +227,7 @@ def test_backup_script_deletes_before_it_copies(
     (source / "old").rename(source / "new")
     fail_if_both_exist = f"if [ -e {backup}/old -a -e {backup}/new ]; then exit 11; fi"
     assert run_backup_script(shared_cluster, source, backup, fail_if_both_exist) == 0
-    assert describe_tree(backup) == describe_tree(source)
+    assert describe_backup(backup) == describe_tree(source)
 
 
 @pytest.mark.parametrize("signal", ["HUP", "INT", "TERM"])
