@@ -1,5 +1,7 @@
 #include "fuse/names/directory_timeouts.h"
 
+#include <sys/syscall.h>
+
 #include <algorithm>
 
 #include "base/metrics.h"
@@ -27,6 +29,22 @@ constexpr Duration kMaxPollInterval = 2ms;
 
 const Counter kDelayedWalkCount("epochfs_mount_outdated_entry_waits_total",
                                 "Path walks that waited for an outdated entry to expire.");
+
+// The kernel functions that resolve the parents of a rename's two names. Any one suffices.
+constexpr auto kPathWalkFunctions = std::to_array<std::string_view>(
+    {"link_path_walk", "path_parentat", "filename_parentat", "__filename_parentat"});
+
+// Returns false only if `request` cannot be the target's lookup in a rename that may move a
+// directory. It avoids the caller's memory, whose lock can take seconds on a busy host; see
+// journal/rename-latency.md.
+bool MayBeTargetOfDirectory(CallingThread& request, const SystemCall& call, bool has_found_file) {
+  if (!call.has_number() || !MayBeRename(call) || request.is_answered()) return false;
+  // Without flags, the kernel refuses to replace a file with a directory.
+  if (has_found_file) return call.number == SYS_renameat2;
+  return !request.inspector()
+              .IsInKernelFunction(request.thread_id(), kPathWalkFunctions)
+              .value_or(false);
+}
 
 }  // namespace
 
@@ -206,6 +224,7 @@ Task<std::vector<LookupHistory::Lookup>> DirectoryTimeouts::FindRenameSources(
     co_return sources;
   }
   const SystemCall call = co_await request.ReadLookupCall();
+  if (!MayBeTargetOfDirectory(request, call, has_found_file)) co_return sources;
   const std::optional<RenameNames> names = co_await ReadRenameNames(request, call);
   if (!names || names->target != history.last().name ||
       (history.is_destination() && names->source == history.previous().name)) {

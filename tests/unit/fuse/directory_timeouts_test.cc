@@ -62,8 +62,9 @@ class DirectoryTimeoutsTest : public CallerTest {
     timeouts_.EndRemoval(request, {parent_.id, "child"});
     GetThread(kChanger).state = kRunning;
   }
-  std::vector<LookupHistory::Lookup> FindSources(const std::string& name, bool has_found_file) {
-    GetThread(kChanger).call = {.number = SYS_renameat2,
+  std::vector<LookupHistory::Lookup> FindSources(const std::string& name, bool has_found_file,
+                                                 uint64_t call_number = SYS_renameat2) {
+    GetThread(kChanger).call = {.number = call_number,
                                 .arguments = {0, StorePath("a/child/"), 0, StorePath("b/target")}};
     FakeRequest request(callers_, kChanger);
     request.lookup_history().BeginLookup(sibling_, name, /*start_sequence=*/0);
@@ -202,6 +203,23 @@ TEST_F(DirectoryTimeoutsTest, FindsTheCachedSourceOnlyForTheTargetOfARename) {
   EXPECT_TRUE(FindSources("target", /*has_found_file=*/true).empty());
   ASSERT_OK(simulator_.Run(RenamePath(other_, "/parent/child", "/last")));
   EXPECT_EQ(FindSources("target", /*has_found_file=*/true).size(), 1U);
+}
+
+TEST_F(DirectoryTimeoutsTest, RenameOfAFileDoesNotWaitForTheMemoryOfItsCaller) {
+  ASSERT_EQ(ReplyToLookup(), kEntryTimeout);
+  AddDirectory("/parent/other");  // Revokes the grant on the entry.
+  workers_.delay = 1s;
+  const TimePoint start_time = callers_.runtime.GetTime();
+  EXPECT_TRUE(FindSources("target", /*has_found_file=*/true, SYS_renameat).empty());
+  GetThread(kChanger).kernel_function = "link_path_walk";
+  EXPECT_TRUE(FindSources("target", /*has_found_file=*/false, SYS_renameat).empty());
+  EXPECT_LT(callers_.runtime.GetTime() - start_time, workers_.delay);
+}
+
+TEST_F(DirectoryTimeoutsTest, FindsTheCachedSourceWithoutAKernelStack) {
+  ASSERT_EQ(ReplyToLookup(), kEntryTimeout);
+  GetThread(kChanger).kernel_function.reset();
+  EXPECT_EQ(FindSources("target", /*has_found_file=*/false, SYS_renameat).size(), 1U);
 }
 
 }  // namespace
