@@ -18,6 +18,7 @@ Until then the client holds its writable files and their wrappers, so that the c
 
 **Where it does not apply.** By that time a daemon thread has stopped with its locks held, and closing a buffered file whose lock it holds aborts
 the interpreter. So if a running thread has used the client, the close stays after the exit handlers, and a destructor's call raises as before.
+[A later change](python-destructor-beside-a-daemon-thread.md) limits that to the files that the thread has used.
 A forked worker ends with `os._exit`, and runs no such destructor.
 
 **A bug found on the way.** On Python 3.12 the destructors did not run at all. The search for wrappers unfreezes the heap and freezes it again if

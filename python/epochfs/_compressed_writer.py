@@ -17,6 +17,7 @@ class CompressedWriter(io.BufferedIOBase):
     def __init__(self, compressor: Any, file: IO[bytes]) -> None:
         self._compressor = compressor
         self._file = file
+        self.raw: Any = getattr(file, "raw", None)
 
     def __getattr__(self, name: str) -> Any:
         return getattr(self._compressor, name)

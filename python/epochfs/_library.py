@@ -5,6 +5,7 @@ import errno
 import functools
 import itertools
 import os
+import sys
 import threading
 from collections.abc import Callable, Generator
 from ctypes import c_char_p, c_int, c_int64, c_size_t, c_uint32, c_uint64, c_void_p
@@ -206,21 +207,24 @@ class Handle:
         self._pointer = pointer
         self._destructor_name = destructor_name
         self._process_id = os.getpid()
-        self._condition = threading.Condition()
+        self._shared_condition = threading.Condition()
         self._calling_thread_ids: dict[object, int] = {}  # By call.
-        self.user_thread_ids: set[int] = set()  # Of all threads that have used it or its files.
         self.is_closed = False
         self._children: set[Handle] = set()
         self._parent = parent
         if parent is not None:
             parent._children.add(self)
 
+    @property
+    def _condition(self) -> threading.Condition:
+        """The interpreter's finalization stops the daemon threads, which keep their locks."""
+        return threading.Condition() if sys.is_finalizing() else self._shared_condition
+
     def call_function(self, name: str, *arguments: object, results: list[int] | None = None) -> int:
         """Call epochfs_`name` with this handle and `arguments`. A failure raises OSError."""
         if self.is_inherited():
             raise ValueError(f"the connection belongs to process {self._process_id}: connect again")
         call = object()
-        self.user_thread_ids.add(threading.get_ident())
         try:
             with self._condition:
                 if self.is_closed:
@@ -229,8 +233,8 @@ class Handle:
             return _call_function(name, self._pointer, *arguments, results=results)
         finally:
             self._calling_thread_ids.pop(call, None)
-            with self._condition:
-                self._condition.notify_all()
+            with (condition := self._condition):
+                condition.notify_all()
 
     def collect_values(self, name: str, *arguments: object) -> list[bytes]:
         """Call a function whose last parameters are a visitor and its context."""
@@ -257,11 +261,11 @@ class Handle:
         """Wait for the calls in progress and free the handle."""
         if self.is_inherited():
             return
-        with self._condition:
+        with (condition := self._condition):
             if self._has_call_of_current_thread():
                 raise RuntimeError("a signal handler cannot close the connection during a call")
             self.is_closed = True
-            self._condition.wait_for(lambda: not self._calling_thread_ids)
+            condition.wait_for(lambda: not self._calling_thread_ids)
             for child in list(self._children):
                 child.close()
             pointer, self._pointer = self._pointer, c_void_p()

@@ -7,8 +7,6 @@ import threading
 from collections.abc import Callable
 from typing import IO, Any
 
-from ._library import Handle
-
 
 def _add_locking(method: Callable[..., Any]) -> Any:
     @functools.wraps(method)
@@ -17,7 +15,7 @@ def _add_locking(method: Callable[..., Any]) -> Any:
             if not file._lock.acquire(blocking=False):
                 raise ValueError(f"the file belongs to process {file._process_id}: open it again")
             file._lock.release()
-        file._client.user_thread_ids.add(threading.get_ident())
+        file._user_thread_ids.add(threading.get_ident())
         with file._lock:
             return method(file, *arguments)
 
@@ -28,15 +26,12 @@ class TextFile(io.TextIOWrapper):
     """A TextIOWrapper corrupts its pending text if a thread enters it while another one waits."""
 
     def __init__(
-        self,
-        buffer: IO[bytes],
-        encoding: str,
-        errors: str | None,
-        newline: str | None,
-        client: Handle,
+        self, buffer: IO[bytes], encoding: str, errors: str | None, newline: str | None
     ) -> None:
         self._lock = threading.RLock()  # These methods call each other.
-        self._client = client
+        # A decompressor has no raw file, and the exit does not close it.
+        raw_file = getattr(buffer, "raw", None)
+        self._user_thread_ids: set[int] = getattr(raw_file, "_user_thread_ids", set())
         self._process_id = os.getpid()
         super().__init__(buffer, encoding, errors, newline)
 

@@ -86,6 +86,7 @@ class Client(HandleOwner):
         self._close_lock = threading.RLock()
         self._is_closing = False
         self._retained_files: list[Any] = []
+        self._daemon_thread_ids: set[int] = set()  # Of the threads that run during the exit.
         # Without a disconnect, other clients would wait for this one's lease to expire.
         self._unregister_exit_handler = register_exit_handlers(self._defer_close, self._finish_exit)
         self._unregister_worker_exit_handler = register_worker_exit_handler(self._close_at_exit)
@@ -96,7 +97,8 @@ class Client(HandleOwner):
         self._unregister_worker_exit_handler()
         self._close_files(should_disconnect=True)
 
-    def _close_files(self, should_disconnect: bool) -> None:
+    def _close_files(self, should_disconnect: bool, raw_files: list[RawFile] | None = None) -> None:
+        """`raw_files` defaults to all writable files."""
         with self._close_lock, contextlib.ExitStack() as stack:
             if self._is_closing:  # The `close` method of a wrapper has called this one.
                 return
@@ -104,7 +106,7 @@ class Client(HandleOwner):
             self._is_closing = True
             if should_disconnect:
                 stack.callback(super().close)
-            raw_files = self._list_writable_files()
+            raw_files = self._list_writable_files() if raw_files is None else raw_files
             files: list[Any] = _list_files(self._open_files) if should_disconnect else raw_files
             for file in files:
                 stack.callback(file.close)
@@ -147,7 +149,7 @@ class Client(HandleOwner):
         if "b" in mode:
             file = BinaryFile(buffered_file)
         else:
-            file = TextFile(buffered_file, encoding, errors, newline, self._handle)
+            file = TextFile(buffered_file, encoding, errors, newline)
         self._open_files[id(file)] = file
         return cast(IO[Any], file)
 
@@ -227,31 +229,41 @@ class Client(HandleOwner):
         raw_files = _list_files(self._raw_files)
         return [file for file in raw_files if file.writable() and not file.closed]
 
+    def _list_files_at_exit(self, is_shared: bool) -> list[RawFile]:
+        """Return the writable files that a daemon thread has used, or else the others. That thread
+        stops before the destructors of global objects, and keeps the locks of its files."""
+        return [
+            file
+            for file in self._list_writable_files()
+            if self._daemon_thread_ids.isdisjoint(file._user_thread_ids) != is_shared
+        ]
+
     def _can_defer_close(self) -> bool:
-        """A daemon thread stops before the destructors of global objects, and keeps its locks."""
-        other_thread_ids = sys._current_frames().keys() - {threading.get_ident()}
-        return (
-            will_finalize_modules()
-            and not self._handle.is_inherited()
-            and other_thread_ids.isdisjoint(self._handle.user_thread_ids)
-        )
+        return will_finalize_modules() and not self._handle.is_inherited()
 
     def _defer_close(self) -> None:
-        def close_if_idle() -> None:
-            if self._handle.is_idle() and not self.closed:
-                self.close()
-
         if self._can_defer_close():
+            self._daemon_thread_ids = sys._current_frames().keys() - {threading.get_ident()}
             # Otherwise the garbage collector could close a file before its wrapper or its user.
             raw_files = self._list_writable_files()
             self._retained_files = raw_files + list_file_wrappers(raw_files)
-            run_after_global_destructors(close_if_idle)
+            run_after_global_destructors(self._close_after_destructors)
+
+    def _close_after_destructors(self) -> None:
+        # A signal can have abandoned the thread that closes the shared files.
+        if self.closed or self._is_closing:
+            return
+        self._close_files(False, self._list_files_at_exit(is_shared=False))
+        if self._handle.is_idle():
+            super().close()
 
     def _finish_exit(self) -> None:
         if not self._can_defer_close():
             self._close_at_exit()
             return
         self._defer_close()  # An exit handler may have opened further files.
+        if shared_files := self._list_files_at_exit(is_shared=True):
+            _run_interruptibly(lambda: self._close_files(False, shared_files))
         for file in _list_files(self._open_files):
             if file in self._retained_files and not file.closed:
                 file.flush()

@@ -28,6 +28,7 @@ class RawFile(io.RawIOBase):
         self.name = os.fsdecode(path)
         self.mode = {os.O_RDONLY: "rb", os.O_WRONLY: "wb"}.get(flags & os.O_ACCMODE, "rb+")
         self._client = client
+        self._user_thread_ids: set[int] = set()  # Of all threads that have used it or its buffer.
         self._flags = flags
         self._position_lock = threading.RLock()  # A signal handler may use the file too.
         try:
@@ -140,6 +141,7 @@ class RawFile(io.RawIOBase):
     def _call_function(
         self, name: str, *arguments: object, results: list[int] | None = None
     ) -> int:
+        self._user_thread_ids.add(threading.get_ident())
         if self.closed:
             raise ValueError(f"{name} on the closed file {self.name!r}")
         return self._client.call_function(name, self._open_results[0], *arguments, results=results)

@@ -319,7 +319,7 @@ class EpochFileSystem(AbstractFileSystem):  # type: ignore[misc]  # fsspec has n
         if "b" in mode:
             return file
         newline = options.get("newline")
-        return TextFile(file.detach(), file.encoding, file.errors, newline, self.client._handle)
+        return TextFile(file.detach(), file.encoding, file.errors, newline)
 
     def _open(self, path: str, mode: str = "rb", autocommit: bool = True, **options: Any) -> Any:
         if not autocommit and mode != "rb":

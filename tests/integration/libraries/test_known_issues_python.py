@@ -14,18 +14,19 @@ client = epochfs.Client(sys.argv[1])
 class Report:
     def __init__(self):
         self.write = client.open("/report", "w").write
+        self.write_nothing = functools.partial(self.write, "")
     def __del__(self):
         self.write("text")
 report = Report()
 event = threading.Event()
-steps = map(operator.call, [functools.partial(client.stat, "/"), event.set, threading.Event().wait])
+steps = map(operator.call, [report.write_nothing, event.set, threading.Event().wait])
 threading.Thread(target=list, args=[steps], daemon=True).start()
 event.wait()
 """
 
 
-@pytest.mark.xfail(reason="the files are closed before the destructors", raises=AssertionError)
-def test_destructor_of_a_global_object_can_write_beside_a_daemon_thread(
+@pytest.mark.xfail(reason="the file is closed before the destructors", raises=AssertionError)
+def test_destructor_can_write_to_a_file_that_a_daemon_thread_has_used(
     unstarted_cluster: Cluster,
 ) -> None:
     cluster = unstarted_cluster

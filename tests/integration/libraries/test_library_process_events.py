@@ -103,6 +103,23 @@ class Report:
 report = Report()
 """
 
+# The thread's frames refer to no global object, whose destructor would otherwise never run.
+DESTRUCTOR_AND_DAEMON_PROGRAM = """
+import epochfs, functools, itertools, operator, sys, threading
+client = epochfs.Client(sys.argv[1])
+class Report:
+    def __init__(self):
+        self.write = client.open("/destructor-and-daemon", "w").write
+    def __del__(self):
+        self.write("text")
+report = Report()
+event, log = threading.Event(), client.open("/daemon-log", "w")
+stat = functools.partial(client.stat, "/")
+steps = itertools.chain([stat, functools.partial(log.write, "text"), event.set], {later_steps})
+threading.Thread(target=list, args=[map(operator.call, steps)], daemon=True).start()
+event.wait()
+"""
+
 LATE_FILES_PROGRAM = """
 import epochfs, gzip, sys, threading, time
 client = epochfs.Client(sys.argv[1])
@@ -186,6 +203,16 @@ def test_destructor_of_a_global_object_can_write(shared_cluster: Cluster, client
     run_python(DESTRUCTOR_PROGRAM, shared_cluster)
     with client.open("/destructor") as file:
         assert file.read() == "text"
+
+
+@pytest.mark.parametrize("later_steps", ["[threading.Event().wait]", "itertools.repeat(stat)"])
+def test_destructor_of_a_global_object_can_write_beside_a_daemon_thread(
+    shared_cluster: Cluster, client: Client, later_steps: str
+) -> None:
+    run_python(DESTRUCTOR_AND_DAEMON_PROGRAM.format(later_steps=later_steps), shared_cluster)
+    for path in "/destructor-and-daemon", "/daemon-log":
+        with client.open(path) as file:
+            assert file.read() == "text", path
 
 
 def test_client_disconnects_after_the_destructors(shared_cluster: Cluster, client: Client) -> None:
