@@ -31,8 +31,8 @@ from recovering under an outdated manifest, so none of those has an authority un
 | Store the terms in the map | A leader of 0.3.0 would drop them, which looks like a rollback |
 
 **Limits.** Nodes that the recorded mirrors do not include, and that have been down since the lost state, cannot tell. If the recorded mirrors of all but two failure domains are
-such nodes or have empty disks, the leader serves until any other node starts. After a forced restore from an old backup, a node keeps and logs the replicas that the restored
-members lack, but nothing copies them back. A full disk stores no lineage.
+such nodes or have empty disks, the leader serves until any other node starts. After a forced restore from an old backup, a node keeps the replicas that the restored
+members lack, and [the group takes them back](files-missing-after-a-forced-restore.md). A full disk stores no lineage.
 
 **Cost.** Nothing on a client's path. Each node makes one call, and replaces one small file if the lineage has changed, every 10 s, or
 every second while groups change. A deletion of a group takes one such call and three comparisons of digests, and waits for a member that is down. If the leader

@@ -163,7 +163,8 @@ FeatureLevel FindHighestFeatureLevel(const ClusterMap& map, const pb::RestoreReq
 }
 
 Status FenceEarlierInstances(MapServiceState& state, FeatureLevel level, bool may_lack_commits,
-                             bool should_revoke_keys, int64_t wall_time_ns) {
+                             bool should_revoke_keys, std::span<const std::string> awaited_names,
+                             int64_t wall_time_ns) {
   for (auto& [shard_id, manifest] : state.manifests) {
     manifest.set_change_count(manifest.change_count() + kCounterMargin);
   }
@@ -187,6 +188,8 @@ Status FenceEarlierInstances(MapServiceState& state, FeatureLevel level, bool ma
   restore.set_source_epoch(ToInteger(state.map.epoch()));
   restore.set_epoch(delta.epoch());
   restore.set_is_forced(may_lack_commits);
+  if (may_lack_commits)
+    restore.mutable_awaited_node_names()->Add(awaited_names.begin(), awaited_names.end());
   for (pb::KeyInfo& key : *delta.mutable_keys()) {
     if (should_revoke_keys && key.revocation_epoch() == 0) key.set_revocation_epoch(delta.epoch());
   }
@@ -208,6 +211,17 @@ Status FenceEarlierInstances(MapServiceState& state, FeatureLevel level, bool ma
   delta.add_blocklisted_ranges(1);
   delta.add_blocklisted_ranges(counters.instance_id());
   return state.map.ApplyDelta(delta);
+}
+
+// Lists the nodes that may hold replicas which the restored map places elsewhere.
+std::vector<std::string> ListPossibleHolders(const pb::RestoreRequest& request,
+                                             std::span<const pb::NodeInfo> nodes) {
+  absl::btree_set<std::string> names(request.storage_names().begin(),
+                                     request.storage_names().end());
+  for (const pb::NodeInfo& node : nodes) {
+    if (!node.is_lost()) names.insert(node.name());
+  }
+  return {names.begin(), names.end()};
 }
 
 }  // namespace
@@ -274,7 +288,8 @@ Task<Result<MapServiceState>> RebuildState(RpcClient rpc, const pb::RestoreReque
   const FeatureLevel level = FindHighestFeatureLevel(state.map, request, mirrors, summaries);
   CO_RETURN_IF_ERROR(FenceEarlierInstances(state, level,
                                            /*may_lack_commits=*/request.should_force(),
-                                           should_revoke_keys, rpc.runtime().GetWallTimeNs()));
+                                           should_revoke_keys, ListPossibleHolders(request, nodes),
+                                           rpc.runtime().GetWallTimeNs()));
   co_return state;
 }
 

@@ -5,6 +5,7 @@
 #include "base/size.h"
 #include "map/health_problem.h"
 #include "map/server/placement/placement_rules.h"
+#include "map/server/placement/stray_replicas.h"
 
 namespace epochfs {
 namespace {
@@ -230,6 +231,16 @@ void CheckGroups(const ClusterMap& map, bool is_coded, ProblemList& problems) {
   }
 }
 
+void CheckHolders(const ClusterMap& map, ProblemList& problems) {
+  const std::vector<std::string> names = ListAbsentHolders(map);
+  if (names.size() < kReplicaCount) return;
+  problems.AddError(
+      pb::HealthProblem::GROUPS_UNAVAILABLE,
+      "after the forced restore, storage nodes that are down may have the only replicas of a group",
+      fmt::format("start {}; for each one whose disk is gone: `epochfs node lost NAME`",
+                  fmt::join(names, ", ")));
+}
+
 void CheckFailureDomains(const ClusterMap& map, ProblemList& problems) {
   size_t group_count = 0;
   absl::btree_set<std::string> domains;
@@ -355,6 +366,7 @@ std::vector<pb::HealthProblem> FindHealthProblems(const ClusterMap& map,
     CheckShards(map, monitor, problems);
     CheckPools(map, monitor.usage(), problems);
     for (const bool is_coded : {false, true}) CheckGroups(map, is_coded, problems);
+    CheckHolders(map, problems);
     CheckFailureDomains(map, problems);
     CheckNodes(map, monitor, problems);
     CheckLatencies(map, monitor, problems);

@@ -116,6 +116,11 @@ void MapEditor::EndKeySuspension() {
   map_.restores_.back().clear_are_shared_keys_suspended();
 }
 
+void MapEditor::SetAwaitedNodeNames(std::span<const std::string> names) {
+  StartEdit().has_restore_change = true;
+  map_.restores_.back().mutable_awaited_node_names()->Assign(names.begin(), names.end());
+}
+
 void MapEditor::Blocklist(InstanceId instance_id) {
   if (instance_id == InstanceId{} || map_.IsBlocklisted(instance_id)) return;
   StartEdit().blocklisted.Insert(instance_id);

@@ -47,6 +47,8 @@ class MapEditor {
   void PutKey(const pb::KeyInfo& key);
   // Requires a restore.
   void EndKeySuspension();
+  // Requires a restore.
+  void SetAwaitedNodeNames(std::span<const std::string> names);
   // Ignores InstanceId{0} and an instance that is blocklisted already.
   void Blocklist(InstanceId instance_id);
 

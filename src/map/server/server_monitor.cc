@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_set.h>
 
 #include "map/health_problem.h"
+#include "map/server/placement/stray_replicas.h"
 #include "map/server/storage_membership.h"
 
 namespace epochfs {
@@ -221,6 +222,7 @@ Task<Result<pb::EpochResponse>> ServerMonitor::ChangeNode(const CallContext& /*c
   if (committer_.HasAppliedRequest(request.request_id()))
     co_return co_await committer_.CommitAndGetEpoch();
   const bool is_removal = request.action() == pb::ChangeNodeRequest::REMOVE;
+  const bool is_abandoned = is_removal || request.action() == pb::ChangeNodeRequest::DECLARE_LOST;
   InstanceId instance_id = GetMetadataInstanceId(editor_.map(), request.name());
   if (const pb::NodeInfo* node = editor_.map().FindNodeByName(request.name())) {
     const NodeId node_id{node->node_id()};
@@ -232,9 +234,10 @@ Task<Result<pb::EpochResponse>> ServerMonitor::ChangeNode(const CallContext& /*c
       shard_assigner_.RestartWriters("a loss of metadata was accepted");
     }
     if (is_removal) usage().RemoveReport(node_id);
+    if (is_abandoned) StopWaitingForHolder(editor_, request.name());
   } else if (is_removal && instance_id != InstanceId{}) {
     CO_RETURN_IF_ERROR(shard_assigner_.RemoveServer(request.name()));
-  } else {
+  } else if (!is_abandoned || !StopWaitingForHolder(editor_, request.name())) {
     co_return MakeError(
         ErrorCode::kNotFound,
         "the cluster has no storage node named {}; a new node joins when it first starts",

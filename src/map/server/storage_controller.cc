@@ -10,6 +10,7 @@
 #include "map/server/placement/group_repair.h"
 #include "map/server/placement/rebalancing.h"
 #include "map/server/placement/stray_fragments.h"
+#include "map/server/placement/stray_replicas.h"
 #include "map/server/storage_membership.h"
 
 namespace epochfs {
@@ -41,6 +42,7 @@ void StorageController::HandleReport(NodeId node_id, const pb::StorageReport& re
   usage_.RecordReport(node_id, report);
   ApplyStorageReport(editor_, node_id, report);
   AdoptStrayFragments(editor_, usage_, node_id);
+  AdoptLateStrayReplicas(editor_, usage_, node_id);
   if (const auto entry = space_deadlines_.find(node_id); entry != space_deadlines_.end()) {
     entry->second =
         std::min(entry->second, detector_.observed_time() + kFaultyNodeSpaceWaitTimeout);
@@ -51,6 +53,7 @@ void StorageController::HandleReport(NodeId node_id, const pb::StorageReport& re
 
 void StorageController::Reconcile() {
   UpdateLiveness();
+  TryEndWaitForHolders(editor_, usage_);
   FlagAwaitedNodesAsFull();
   const Duration now = detector_.observed_time();
   const bool have_pool_nodes_changed = usage_.UpdateSsdSpaceFlag(editor_);

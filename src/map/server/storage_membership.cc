@@ -1,6 +1,7 @@
 #include "map/server/storage_membership.h"
 
 #include "base/log.h"
+#include "map/forced_restore.h"
 #include "map/server/placement/placement_rules.h"
 
 namespace epochfs {
@@ -237,6 +238,7 @@ void ApplyStorageReport(MapEditor& editor, NodeId node_id, const pb::StorageRepo
   for (const pb::GroupVersion& caught_up : report.caught_up_groups()) {
     const ReplicaGroup* current = editor.map().FindGroup(GroupId{caught_up.group_id()});
     if (current == nullptr || current->version != caught_up.version()) continue;
+    if (!current->is_coded() && IsWaitingForHolders(editor.map())) continue;
     const std::optional<size_t> index = current->FindMemberIndex(node_id);
     if (!index || current->HasTrustedMember(node_id)) continue;
     ReplicaGroup group = *current;

@@ -1,5 +1,6 @@
 #include "storage/repair/group_tracker.h"
 
+#include "map/forced_restore.h"
 #include "runtime/backoff.h"
 
 namespace epochfs {
@@ -31,7 +32,9 @@ void GroupTracker::Start() {
 
 void GroupTracker::FillReport(pb::StorageReport& report) const {
   for (const auto& [group_id, state] : groups_) {
-    if (state.stray_code) {
+    if (state.action == Action::kFindStrays && !state.is_finished) {
+      report.set_is_searching_strays(true);
+    } else if (state.stray_code) {
       pb::StrayFragments& stray = *report.add_stray_fragments();
       stray.set_storage_id(ToInteger(group_id));
       stray.set_data_count(state.stray_code->data_count);
@@ -67,18 +70,21 @@ GroupTracker::Action GroupTracker::ChooseAction(const ReplicaGroup* group, Group
   if (!node_epoch_.IsCurrentInstance()) return Action::kKeep;
   if (group != nullptr && group->HasMemberAt(node_id, group_id))
     return group->HasTrustedMember(node_id) ? Action::kCompare : Action::kCatchUp;
-  if (group != nullptr && group->AreAllMembersTrusted()) return Action::kDelete;
+  // A restored map trusts members that have not started since.
+  if (group != nullptr && group->AreAllMembersTrusted() &&
+      (group->is_coded() || !IsWaitingForHolders(follower_.map()))) {
+    return Action::kDelete;
+  }
   return MayHaveStrayFragments(group, group_id) ? Action::kFindStrays : Action::kKeep;
 }
 
-// Members that a restore has reinstated cannot catch up without the fragments' holders.
+// Members that a restore has reinstated cannot catch up without the holders of their data.
 bool GroupTracker::MayHaveStrayFragments(const ReplicaGroup* group, GroupId group_id) const {
   const ClusterMap& map = follower_.map();
-  if (GetPool(group_id) != PoolId::kData || !store_.usage().groups().contains(group_id) ||
-      std::ranges::none_of(map.restores(), &pb::RestoreInfo::is_forced)) {
-    return false;
-  }
-  if (group == nullptr || !group->is_coded()) return group == nullptr;
+  if (!store_.usage().groups().contains(group_id) || !HasForcedRestore(map)) return false;
+  if (group == nullptr) return true;
+  if (!group->is_coded())
+    return IsWaitingForHolders(map) && !group->HasFormerMember(node_epoch_.node_id());
   const size_t index = GetFragmentIndex(group_id);
   return group->former_node_ids[index] != node_epoch_.node_id() &&
          (group->member_states[index] != MemberState::kIncomplete ||
@@ -135,8 +141,9 @@ Task<> GroupTracker::DeleteGroup(GroupId group_id, GroupState& state) {
     const Result<size_t> kept_count = co_await TryDeleteGroup(group_id);
     if (!kept_count) continue;
     const ReplicaGroup& group = *follower_.map().FindGroup(group_id);
-    SetStrayCode(group.is_coded() && *kept_count > 0 ? std::optional(group.code) : std::nullopt,
-                 state);
+    const bool is_stray =
+        *kept_count > 0 && (group.is_coded() || HasForcedRestore(follower_.map()));
+    SetStrayCode(is_stray ? std::optional(group.code) : std::nullopt, state);
     if (*kept_count == 0) break;
     if (std::exchange(logged_count, *kept_count) == *kept_count) continue;
     LOG(kWarning, "keeping {} referenced segments of group_id={} that a member lacks", *kept_count,
@@ -154,7 +161,10 @@ Task<Result<size_t>> GroupTracker::TryDeleteGroup(GroupId group_id) {
 
 Task<> GroupTracker::FindStrayFragments(GroupId group_id, GroupState& state) {
   for (;; co_await follower_.runtime().Sleep(kDeletionRetryInterval)) {
-    const Result<std::optional<StripeCode>> code = co_await stray_finder_.FindStrayCode(group_id);
+    // No shard can answer while the map waits for the holders.
+    const Result<std::optional<StripeCode>> code = co_await stray_finder_.FindStrayCode(
+        group_id, /*should_check_replica_references=*/!IsWaitingForHolders(follower_.map()));
+    if (!std::exchange(state.is_finished, true)) heartbeats_.ScheduleHeartbeat();
     if (!code) continue;
     SetStrayCode(*code, state);
     if (!state.stray_code) break;

@@ -32,7 +32,8 @@ class GroupTracker {
 
   // Requires that node_epoch has started.
   void Start();
-  // Adds caught_up_groups, empty_groups, stray_fragments and incomplete_group_count.
+  // Adds caught_up_groups, empty_groups, stray_fragments, is_searching_strays and
+  // incomplete_group_count.
   void FillReport(pb::StorageReport& report) const;
   // Returns whether the node may testify that a record is absent: the map trusts it in the group,
   // and no comparison has shown that to be wrong.
@@ -47,7 +48,8 @@ class GroupTracker {
     Action action = Action::kKeep;
     uint64_t version = 0;
     bool is_finished = false;
-    std::optional<StripeCode> stray_code;  // Set while the node has stray fragments.
+    std::optional<StripeCode>
+        stray_code;  // Set while the node has stray data. Empty for a replica.
     MemberComparer::GroupState comparison;
     TaskScope task;
   };

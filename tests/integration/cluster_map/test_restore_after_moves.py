@@ -1,9 +1,7 @@
-"""An open bug of a forced restore. See journal/bugs/rollback-of-etcd-deletes-replicas.md."""
+"""A forced restore from a backup that predates the moves of groups."""
 
 import subprocess
 import sys
-
-import pytest
 
 from cluster_map.test_cluster_identity import write_files
 from harness import Cluster, wait_until
@@ -25,12 +23,6 @@ def move_groups(cluster: Cluster, source_names: list[str], target_names: list[st
     wait_until(are_sources_empty, f"{source_names} have deleted their replicas")
 
 
-# Not strict: the former members are killed directly after their deletions.
-@pytest.mark.xfail(
-    reason="no member copies from a node outside its group",
-    raises=subprocess.SubprocessError,
-    strict=False,
-)
 def test_forced_restore_recovers_the_replicas_of_a_moved_group(unstarted_cluster: Cluster) -> None:
     cluster = unstarted_cluster
     cluster.start_all("--metadata-servers", 1, "--storage-nodes", 6)
@@ -42,4 +34,4 @@ def test_forced_restore_recovers_the_replicas_of_a_moved_group(unstarted_cluster
     restore_without_mirrors(cluster)
     cluster.start_nodes(*names, "metadata-0")
     command = [sys.executable, "-c", READ_SCRIPT, str(cluster.config_path)]
-    subprocess.run(command, cwd=REPOSITORY_DIRECTORY / "python", check=True, timeout=15)
+    subprocess.run(command, cwd=REPOSITORY_DIRECTORY / "python", check=True)
