@@ -162,7 +162,7 @@ Task<Result<AppendHandler::Admission>> AppendHandler::Admit(const CallContext& c
                             grant.segment_id());
       }
     }
-    Result<Admission> admission = TryAdmit(context.instance_id, request, record, **segment);
+    Result<Admission> admission = TryAdmit(context, request, record, **segment);
     if (!HasErrorCode(admission, ErrorCode::kWouldBlock)) co_return admission;
     queue_permit.reset();
     if (runtime_.GetTime() >= deadline) {
@@ -211,10 +211,10 @@ Status AppendHandler::CheckFence(InstanceId writer, const pb::AppendRequest& req
 
 // The order of the checks matters. A duplicate must not be acknowledged to a blocklisted writer or
 // at an old version, because catch-up may have copied it after recovery saw a shorter length.
-Result<AppendHandler::Admission> AppendHandler::TryAdmit(InstanceId writer,
+Result<AppendHandler::Admission> AppendHandler::TryAdmit(const CallContext& context,
                                                          const pb::AppendRequest& request,
                                                          const Record& record, Segment& segment) {
-  RETURN_IF_ERROR(CheckFence(writer, request));
+  RETURN_IF_ERROR(CheckFence(context.instance_id, request));
   const ClusterMap& map = node_epoch_.map();
   const PoolId pool_id = GetPool(segment.key().group_id);
   if (pool_id == PoolId::kData) RETURN_IF_ERROR(CheckWriterEpoch(map, request.header()));
@@ -233,7 +233,11 @@ Result<AppendHandler::Admission> AppendHandler::TryAdmit(InstanceId writer,
                           ? LogKind::kBackground
                           : ChooseLog(pool_id, request.is_bulk(), segment, record.payload.size());
   const bool is_duplicate = record.segment_offset < segment.admitted_length();
-  ASSIGN_OR_RETURN(CommitPtr commit, store_.Append(segment, record, request.space_class(), log));
+  // A shard uses the same class for compaction.
+  const bool is_writeback =
+      request.space_class() == pb::SPACE_CLASS_MAPPED_PAGES && context.role != Role::kServer;
+  ASSIGN_OR_RETURN(CommitPtr commit,
+                   store_.Append(segment, record, request.space_class(), log, is_writeback));
   return Admission{std::move(commit), node_epoch_.AdmitAppend(), is_duplicate};
 }
 

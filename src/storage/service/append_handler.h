@@ -52,7 +52,7 @@ class AppendHandler {
                                 Record record, Semaphore::Permit& queue_permit);
   // Fails unless the stored record at the offset of `request` has the content of `request`.
   Task<Status> CheckDuplicate(const pb::AppendRequest& request, size_t payload_size);
-  Result<Admission> TryAdmit(InstanceId writer, const pb::AppendRequest& request,
+  Result<Admission> TryAdmit(const CallContext& context, const pb::AppendRequest& request,
                              const Record& record, Segment& segment);
 
   Runtime& runtime_;

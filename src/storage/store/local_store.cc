@@ -156,7 +156,7 @@ Task<std::vector<Record>> LocalStore::ReadDetachedRecord(SegmentKey key, uint64_
 }
 
 Result<CommitPtr> LocalStore::Append(Segment& segment, const Record& record,
-                                     pb::SpaceClass space_class, LogKind log) {
+                                     pb::SpaceClass space_class, LogKind log, bool is_writeback) {
   const uint64_t offset = record.segment_offset;
   if (segment.FindRecord(offset, record.payload.size()) != nullptr) return nullptr;
   if (offset >= segment.length() && offset < segment.admitted_length() &&
@@ -172,7 +172,7 @@ Result<CommitPtr> LocalStore::Append(Segment& segment, const Record& record,
     return MakeError(ErrorCode::kInvalidArgument, "segment_id={} has the maximum of {} records",
                      segment.key().segment_id, kMaxSegmentRecordCount);
   }
-  RETURN_IF_ERROR(CheckSpace(record, space_class));
+  RETURN_IF_ERROR(CheckSpace(record, space_class, is_writeback));
   defragmenter_.ScheduleCheck(segment);
   if (HoldsFileData(log)) reclaimer_.RecordClientWrite();
   return writer_.AppendRecord(segment, record, log);
@@ -188,25 +188,41 @@ Result<CommitPtr> LocalStore::Replace(Segment& segment, const Record& record) {
   return writer_.RewriteRecord(segment, record);
 }
 
-Status LocalStore::CheckSpace(const Record& record, pb::SpaceClass space_class) {
+uint64_t LocalStore::GetUnusedPageReserve() {
+  const uint64_t charged_bytes = GetChargedBytes(pb::SPACE_CLASS_FILE_DATA);
+  writeback_bytes_ = std::min({writeback_bytes_, limits_.page_reserve(),
+                               charged_bytes - std::min(charged_bytes, limits_.file_data_limit())});
+  return limits_.page_reserve() - writeback_bytes_;
+}
+
+Status LocalStore::CheckSpace(const Record& record, pb::SpaceClass space_class, bool is_writeback) {
   if (!failure_) {
     return MakeError(ErrorCode::kUnavailable, "the disk failed: {}", failure_.error().message);
   }
   UpdateIndexReserve();
   const bool is_file_data = space_class == pb::SPACE_CLASS_FILE_DATA;
   const uint64_t size = record.entry_size() + kIndexBytesPerRecord;
+  // The classes up to repair leave the pages' unused reserve below the limit of repair.
+  const uint64_t unused_page_reserve = GetUnusedPageReserve();
+  const uint64_t kept_bytes =
+      space_class == pb::SPACE_CLASS_FEED_ARCHIVE || space_class == pb::SPACE_CLASS_REPAIR
+          ? unused_page_reserve
+          : 0;
+  const auto exceeds_live_limit = [&] {
+    return GetChargedBytes(space_class) + kept_bytes + size > limits_.GetLiveLimit(space_class);
+  };
+  if (is_writeback && size <= unused_page_reserve && exceeds_live_limit())
+    space_class = pb::SPACE_CLASS_REPAIR;
   const bool is_disk_full = is_file_data && IsDiskFull();
   const bool needs_reclamation = NeedsReclamation(size, space_class);
   // Pinned containers must not block the journal, or the catch-up that unpins them.
-  if (needs_reclamation && !is_file_data && !detached_records().empty() &&
-      GetChargedBytes(space_class) + size <= limits_.GetLiveLimit(space_class) &&
+  if (needs_reclamation && !is_file_data && !detached_records().empty() && !exceeds_live_limit() &&
       !reclaimer_.CanReclaim()) {
     LOG(kWarning, "discarding the records after gaps to admit {} bytes of {}", size,
         pb::SpaceClass_Name(space_class));
     detached_records().DiscardAll();
   }
-  if (is_disk_full || GetChargedBytes(space_class) + size > limits_.GetLiveLimit(space_class) ||
-      (needs_reclamation && !reclaimer_.CanReclaim())) {
+  if (is_disk_full || exceeds_live_limit() || (needs_reclamation && !reclaimer_.CanReclaim())) {
     if (is_file_data) refused_bytes_ = std::max(refused_bytes_, size);
     SetFullFlag(true);
     return MakeError(ErrorCode::kNoSpace,
@@ -218,6 +234,7 @@ Status LocalStore::CheckSpace(const Record& record, pb::SpaceClass space_class) 
     runtime_.ReachTracePoint("storage.append_throttled");
     return MakeError(ErrorCode::kWouldBlock, "compaction or the index checkpoint is behind");
   }
+  if (is_writeback) writeback_bytes_ += size;
   return {};
 }
 

@@ -56,9 +56,9 @@ class LocalStore {
 
   // Admits `record` and returns the commit to wait for, which for a duplicate may be null. Fails
   // with kOffsetMismatch, kNoSpace, kInvalidArgument, kUnavailable, or kWouldBlock if the caller
-  // should retry after WaitForSpace.
+  // should retry after WaitForSpace. Only a writeback of mapped pages counts against their reserve.
   Result<CommitPtr> Append(Segment& segment, const Record& record, pb::SpaceClass space_class,
-                           LogKind log);
+                           LogKind log, bool is_writeback = false);
   // The same for a correct copy of a damaged record.
   Result<CommitPtr> Replace(Segment& segment, const Record& record);
   Task<> WaitForSpace();
@@ -98,7 +98,8 @@ class LocalStore {
   Task<Status> Recover();
   // Reads only the index, and so finds them much sooner than a scrub.
   Task<> ReportSegmentsOfMissingContainers();
-  Status CheckSpace(const Record& record, pb::SpaceClass space_class);
+  Status CheckSpace(const Record& record, pb::SpaceClass space_class, bool is_writeback = false);
+  uint64_t GetUnusedPageReserve();
   bool IsDiskFull() const;
   bool NeedsReclamation(uint64_t size, pb::SpaceClass space_class) const;
   void HandleChange(const Status& status);
@@ -116,6 +117,8 @@ class LocalStore {
   bool is_full_ = false;
   bool is_namespace_full_ = false;
   uint64_t refused_bytes_ = 0;  // Of the largest file data record refused since is_full_ was set.
+  // An upper bound of the writebacks above the limit for file data. It is unknown after a start.
+  uint64_t writeback_bytes_ = limits_.page_reserve();
   TimePoint disk_full_expiry_time_ = TimePoint::min();
   Condition full_flag_changed_;
   Status failure_;

@@ -32,7 +32,7 @@ uint64_t SpaceLimits::GetOccupiedLimit(pb::SpaceClass space_class) const {
   // Mapped pages have no reserve of their own, but half of that for namespace growth.
   if (space_class == pb::SPACE_CLASS_FILE_DATA) return get_limit(pb::SPACE_CLASS_MAPPED_PAGES);
   return get_limit(space_class) +
-         (space_class == pb::SPACE_CLASS_MAPPED_PAGES ? class_reserve_ / 2 : 0);
+         (space_class == pb::SPACE_CLASS_MAPPED_PAGES ? page_reserve() : 0);
 }
 
 }  // namespace epochfs

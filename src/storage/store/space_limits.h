@@ -28,6 +28,8 @@ class SpaceLimits {
   uint64_t GetOccupiedLimit(pb::SpaceClass space_class) const;
 
   uint64_t file_data_limit() const { return GetLiveLimit(pb::SPACE_CLASS_FILE_DATA); }
+  // What mapped pages can add above file_data_limit, also after other classes have passed them.
+  uint64_t page_reserve() const { return class_reserve_ / 2; }
   // For container files and kIndexBytesPerRecord together.
   uint64_t capacity() const { return capacity_; }
   uint64_t container_size() const { return container_size_; }

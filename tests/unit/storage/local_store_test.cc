@@ -226,8 +226,11 @@ TEST_F(LocalStoreTest, ExhaustsSpaceClassesInOrderWithinTheQuota) {
     for (int value = pb::SpaceClass_MIN; value <= pb::SpaceClass_MAX; ++value) {
       const uint64_t used_bytes = store().GetUsedBytes();
       Status status;
-      while (status)
-        status = co_await Append(get_data_segment(++number), 0, 100'000, pb::SpaceClass(value));
+      while (status) {
+        status = co_await Append(get_data_segment(++number), 0, 100'000, pb::SpaceClass(value),
+                                 LogKind::kData,
+                                 /*is_writeback=*/value == pb::SPACE_CLASS_MAPPED_PAGES);
+      }
       EXPECT_ERROR(status, ErrorCode::kNoSpace);
       const bool shares_reserve =
           value == pb::SPACE_CLASS_MAPPED_PAGES || value == pb::SPACE_CLASS_NAMESPACE_GROWTH;
@@ -249,6 +252,25 @@ TEST_F(LocalStoreTest, ExhaustsSpaceClassesInOrderWithinTheQuota) {
     }
     co_await process().Sleep(1s);
     EXPECT_FALSE(store().is_full() || store().is_namespace_full());
+  });
+}
+
+TEST_F(LocalStoreTest, OtherClassesLeaveTheReserveOfMappedPages) {
+  RunInStore([&]() -> Task<> {
+    uint64_t number = 2;  // Every third segment is in the data pool.
+    const auto fill_class = [&](pb::SpaceClass space_class, bool is_writeback) -> Task<uint64_t> {
+      const uint64_t used_bytes = store().GetUsedBytes();
+      while (co_await Append(number += 3, 0, 100'000, space_class, LogKind::kData, is_writeback)) {
+      }
+      co_return store().GetUsedBytes() - used_bytes;
+    };
+    for (int value = pb::SpaceClass_MIN; value <= pb::SPACE_CLASS_REPAIR; ++value)
+      EXPECT_GT(co_await fill_class(pb::SpaceClass(value), /*is_writeback=*/false), kMiB);
+    const uint64_t page_bytes =
+        co_await fill_class(pb::SPACE_CLASS_MAPPED_PAGES, /*is_writeback=*/true);
+    EXPECT_GT(page_bytes, kMiB);
+    EXPECT_LE(page_bytes, SpaceLimits(64 * kMiB).page_reserve());
+    EXPECT_GT(co_await fill_class(pb::SPACE_CLASS_CHECKPOINT, /*is_writeback=*/false), 2 * kMiB);
   });
 }
 

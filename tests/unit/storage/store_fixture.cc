@@ -67,11 +67,11 @@ void StoreFixture::CutPowerAtEachWakeup(const std::function<Task<>()>& function,
 }
 
 Task<Status> StoreFixture::Append(uint64_t number, uint64_t offset, size_t length,
-                                  pb::SpaceClass space_class, LogKind log) {
+                                  pb::SpaceClass space_class, LogKind log, bool is_writeback) {
   CO_ASSIGN_OR_RETURN(const SegmentPtr segment, co_await store_->LoadSegment(GetKey(number)));
   const Record record = MakeRecord(SegmentId{number}, offset, length);
   CO_ASSIGN_OR_RETURN(const CommitPtr commit, co_await store_->RetryWhileBlocked([&] {
-    return store_->Append(*segment, record, space_class, log);
+    return store_->Append(*segment, record, space_class, log, is_writeback);
   }));
   co_return co_await WaitForCommit(commit);
 }

@@ -40,7 +40,7 @@ class StoreFixture {
 
   Task<Status> Append(uint64_t number, uint64_t offset, size_t length,
                       pb::SpaceClass space_class = pb::SPACE_CLASS_FILE_DATA,
-                      LogKind log = LogKind::kData);
+                      LogKind log = LogKind::kData, bool is_writeback = false);
   // Also fails the test if the bytes differ from MakePayload.
   Task<Status> ReadAndCompare(uint64_t number, uint64_t offset, size_t length);
   Task<uint64_t> GetLength(uint64_t number);
