@@ -16,8 +16,7 @@ exit with code 0, and later readers got the file's old bytes.
 
 - An evicted client cannot report. POSIX promises durability only after `msync`.
 - The report [precedes the end of the grant](old-bytes-after-a-failed-writeback.md), unless that had already ended.
-- The whole page becomes unreadable, including the bytes that no store changed. `fsck --accept-loss` restores their old content.
-- The report needs journal space. The reserve for pages is only half of that for metadata changes, so there normally is some.
+- The whole page became unreadable, and a full `metadata` pool refused the report, until [a later fix](scattered-lost-stores.md).
 
 ## Tests
 

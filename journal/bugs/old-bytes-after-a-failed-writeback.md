@@ -18,15 +18,5 @@ Those count toward the revocation's 12 s. With 600 MiB of dirty pages on an over
 ## A regression of the fix
 
 An independent test of it, by a model, stored to every second page of 64 MiB. The 7,000 reports took over a minute, and the mount was evicted. The grant now ends 8 s after the
-refusal at the latest (`test_scattered_stores_on_full_nodes_evict_no_mount`). Beyond that, other clients read the old bytes until the report, as before the fix. Merging the reports
-would close that window.
-
-## What remains
-
-The bytes of a lost page that no store changed still give `EIO`. These options were rejected by reasoning, and none was built:
-
-| Option | Why not |
-| --- | --- |
-| Compare the page with its stored content, and report only the differences | An inode row has a bounded number of unreadable ranges, and merges them all beyond that. One store in each page exceeds it |
-| Store the ranges in rows of their own | A new format, whose rows need space when there is none |
-| Report nothing | Readers get the old bytes without an error |
+refusal at the latest (`test_scattered_stores_on_full_nodes_evict_no_mount`). Beyond that, other clients read the old bytes until the report.
+So [the reports are now merged](scattered-lost-stores.md), and cover only the changed bytes.

@@ -8,9 +8,9 @@
 #include <optional>
 
 #include "fuse/caller/caller_inspector.h"
-#include "fuse/caller/credential_cache.h"
 #include "fuse/caller/descriptor_limit.h"
 #include "fuse/caller/open_flags.h"
+#include "fuse/pages/loss_reporter.h"
 #include "fuse/pages/watched_file.h"
 #include "map/map_follower.h"
 
@@ -321,6 +321,7 @@ class PageCache::File final : public std::enable_shared_from_this<File> {
        .should_reference_loads = cache.should_reference_loads_,
        .get_writable_handle = [this] { return GetMappableHandle(); },
        .acquire_writeback_permit = [this] { return cache.AcquireWritebackPermit(); }}};
+  LossReporter loss_reporter{cache.runtime_, cache.client_, inode};
   PendingOperations reads;
   uint64_t read_count = 0;  // The last key of `reads`.
   // An open without O_LARGEFILE lowers the hidden inode's size, so the file must not grow
@@ -696,13 +697,8 @@ Task<> PageCache::WriteBack(FileHandle handle, uint64_t offset, Bytes data,
     watch_task.Spawn(file->WatchPages(offset, data, /*is_writeback=*/true));
     status = co_await client_.WriteBackPages(handle, offset, data);
     co_await watch_task.Join();
-    if (!status) {  // No signal reaches a process that has unmapped the file or is exiting.
-      pb::AttributeChanges changes;
-      changes.set_lost_offset(offset);
-      changes.set_lost_length(data.size());
-      std::ignore =
-          co_await client_.SetAttributes(GetRootCredentials(), file->inode, changes, handle);
-    }
+    // No signal reaches a process that has unmapped the file or is exiting.
+    if (!status) co_await file->loss_reporter.ReportLostStores(handle, offset, data);
   }
   if (status) {
     file->has_failed_writeback = false;

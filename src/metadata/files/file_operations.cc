@@ -119,8 +119,9 @@ Status FileOperations::ChangeContent(Transaction& transaction, pb::StoredInode& 
   RETURN_IF_ERROR(UpdateUnreadableRanges(inode, changes));
   if (changes.lost_length() != 0) {
     const ShardId shard_id = GetShard(InodeId{attributes.inode()});
-    MarkRangeUnreadable(inode, changes.lost_offset(), changes.lost_length(),
-                        MakeSegmentId(shard_id, transaction.AllocateId()));
+    // A full metadata or feed pool must not refuse it: readers would get the old bytes.
+    transaction.DeclareSmallDataRemoval();
+    MarkRangesUnreadable(inode, changes, MakeSegmentId(shard_id, transaction.AllocateId()));
   }
   const uint64_t old_size = attributes.size();
   const uint64_t size = GetSizeAfterChanges(old_size, changes);

@@ -3,12 +3,12 @@
 #include <algorithm>
 
 #include "metadata/files/segment_ledger.h"
+#include "protocol/lost_ranges.h"
 #include "stream/replica_read.h"
 
 namespace epochfs {
 namespace {
 
-constexpr int kMaxRangeCount = 4096;             // The inode stores them.
 constexpr uint64_t kLostSegmentId = UINT64_MAX;  // A client takes id 0 for a hole.
 
 ExtentMap MakeExtentMap(const google::protobuf::RepeatedPtrField<pb::Extent>& extents) {
@@ -64,18 +64,17 @@ void MarkContentUnreadable(pb::StoredInode& inode, const ExtentMap& final_extent
   inode.mutable_content()->set_loss_segment_id(ToInteger(loss_segment_id));
 }
 
-void MarkRangeUnreadable(pb::StoredInode& inode, uint64_t offset, uint64_t length,
-                         SegmentId loss_segment_id) {
-  const uint64_t size = inode.attributes().size();
-  if (offset >= size) return;
+void MarkRangesUnreadable(pb::StoredInode& inode, const pb::AttributeChanges& changes,
+                          SegmentId loss_segment_id) {
+  std::vector<LostRange> ranges = DecodeLostRanges(changes, inode.attributes().size());
+  if (ranges.empty()) return;
   pb::FileContent& content = *inode.mutable_content();
-  ExtentMap range_map = MakeExtentMap(content.unreadable_ranges());
-  range_map.Insert(MakeLostRange(offset, offset + std::min(length, size - offset)));
-  if (range_map.extent_count() > kMaxRangeCount) {
-    const std::vector<pb::Extent> ranges = range_map.GetExtents();
-    range_map.Insert(
-        MakeLostRange(ranges.front().offset(), ranges.back().offset() + ranges.back().length()));
-  }
+  for (const pb::Extent& range : content.unreadable_ranges())
+    ranges.push_back({range.offset(), range.offset() + range.length()});
+  JoinLostRanges(ranges);
+  ExtentMap range_map;
+  for (const LostRange& range : ranges)
+    range_map.Insert(MakeLostRange(range.offset, range.end_offset));
   StoreRanges(range_map, content);
   content.set_may_have_lost_writes(true);
   content.set_loss_segment_id(ToInteger(loss_segment_id));
@@ -106,11 +105,11 @@ Status UpdateUnreadableRanges(pb::StoredInode& inode, const pb::AttributeChanges
   const uint64_t offset = changes.hole_offset();
   if (changes.hole_length() == 0 || offset >= size ||
       TryRemoveRange(content, offset, std::min(changes.hole_length(), size - offset),
-                     content.unreadable_ranges_size() < kMaxRangeCount)) {
+                     content.unreadable_ranges_size() < kMaxLostRangeCount)) {
     return {};
   }
   return MakeError(ErrorCode::kNoSpace, "hole_offset={} would exceed {} unreadable ranges", offset,
-                   kMaxRangeCount);
+                   kMaxLostRangeCount);
 }
 
 void MaskUnreadableRanges(const pb::FileContent& content, pb::InodeState& state) {

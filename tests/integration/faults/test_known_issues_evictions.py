@@ -40,7 +40,6 @@ def read_scattered_stores(cluster: Cluster, disk_faults: DiskFaultInjector) -> s
                 results.add(os.pread(file.fileno(), 1, offset))
         if cluster.list_instance_ids(first.path) != instance_ids:
             pytest.fail("the mount was evicted")
-        first.kill()  # Its remaining reports would take minutes.
     return results
 
 
@@ -53,8 +52,6 @@ def test_scattered_stores_on_full_nodes_evict_no_mount(
 
 
 @requires_shared_mappings
-# Not strict: the reserve may take enough of the pages.
-@pytest.mark.xfail(reason="each lost page takes a commit", raises=AssertionError, strict=False)
 def test_scattered_lost_stores_give_no_old_bytes(
     unstarted_cluster: Cluster, disk_faults: DiskFaultInjector
 ) -> None:

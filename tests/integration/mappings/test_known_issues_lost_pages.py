@@ -35,9 +35,8 @@ CALL_TIMEOUT_S = 60  # A call that takes longer waits for the stopped mount.
 SYS_FUTEX, FUTEX_WAIT, FUTEX_WAKE = 202, 0, 1
 
 
-@pytest.mark.xfail(reason="the whole page becomes unreadable", raises=(AssertionError, OSError))
-def test_failed_writeback_keeps_unchanged_bytes_readable(unstarted_cluster: Cluster) -> None:
-    cluster, size = unstarted_cluster, 16 << 20
+def check_bytes_after_lost_stores(cluster: Cluster, stride: int) -> None:
+    size = 16 << 20
     cluster.start_all("--storage-nodes", 3, "--storage-quota", "64MiB")
     first, second = cluster.mount(), cluster.mount()
     (second / "file").write_bytes(b"o" * size)
@@ -45,12 +44,23 @@ def test_failed_writeback_keeps_unchanged_bytes_readable(unstarted_cluster: Clus
         assert run_statement("import signal; signal.signal(signal.SIGBUS, signal.SIG_IGN)")
         assert run_statement("mapping = mmap.mmap(descriptor, 0); mapping[:]")
         assert get_errno(lambda: second.write_filler(64 << 20)) == errno.ENOSPC
-        page_count = size // mmap.PAGESIZE
-        assert not run_statement(f"mapping[::mmap.PAGESIZE] = b'n' * {page_count}; os._exit(0)")
+        assert not run_statement(f"mapping[::{stride}] = b'n' * {size // stride}; os._exit(0)")
     wait_until(lambda: cluster.run("fsck", check=False).returncode, "fsck lists the lost stores")
     with open(second / "file", "rb", 0) as file:
-        for offset in range(1, size, mmap.PAGESIZE):
+        for offset in range(1, size, stride):
             assert os.pread(file.fileno(), 1, offset) == b"o"
+
+
+@pytest.mark.long_scenario  # An overloaded host may exceed the time for the comparison.
+def test_failed_writeback_keeps_unchanged_bytes_readable(unstarted_cluster: Cluster) -> None:
+    check_bytes_after_lost_stores(unstarted_cluster, stride=4096)
+
+
+@pytest.mark.xfail(reason="an inode has at most 4,096 ranges", raises=(AssertionError, OSError))
+def test_lost_stores_beyond_the_range_limit_keep_unchanged_bytes_readable(
+    unstarted_cluster: Cluster,
+) -> None:
+    check_bytes_after_lost_stores(unstarted_cluster, stride=1024)
 
 
 # Not strict: the mount keeps the pages while its scan is late.

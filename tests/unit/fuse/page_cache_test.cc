@@ -223,6 +223,36 @@ TEST_F(PageCacheTest, RangeOfAFailedWritebackIsUnreadableUntilItIsWritten) {
   });
 }
 
+TEST_F(PageCacheTest, ConcurrentFailedWritebacksShareReportsOfTheirChangedBytes) {
+  constexpr uint64_t kPageCount = 200;
+  simulator.Run([&]() -> Task<> {
+    CO_ASSERT_OK_AND_ASSIGN(const FileHandle remote_file, co_await second.Open(O_RDWR));
+    CO_ASSERT_OK(co_await second_client.Write(
+        remote_file, 0, Bytes::FromString(std::string(kPageCount * kPageSize, 'o'))));
+    CO_ASSERT_OK_AND_ASSIGN(const FileHandle file, co_await first.Open(O_RDWR));
+    CO_ASSERT_OK_AND_ASSIGN(const auto old_attributes,
+                            co_await first_client.GetOpenFileAttributes(file));
+    std::string page(kPageSize, 'o');
+    page[10] = page[1000] = 's';
+    TaskScope writebacks;  // They fail for lack of a page grant.
+    const auto expect_failure = [](const Status& status) { EXPECT_FALSE(status); };
+    for (uint64_t index = 0; index < kPageCount; ++index) {
+      writebacks.Spawn(first.cache().WriteBack(file, index * kPageSize, Bytes::FromString(page),
+                                               expect_failure));
+    }
+    co_await writebacks.Join();
+    CO_ASSERT_OK_AND_ASSIGN(const auto attributes,
+                            co_await first_client.GetOpenFileAttributes(file));
+    EXPECT_LT(attributes.content_version() - old_attributes.content_version(), kPageCount / 10);
+    for (uint64_t offset = 0; offset < kPageCount * kPageSize; offset += kPageSize) {
+      for (const uint64_t index : {10, 1000})
+        EXPECT_ERROR(co_await second.ReadByte(remote_file, offset + index), ErrorCode::kIo);
+      for (const uint64_t index : {9, 11, 1001})
+        EXPECT_EQ(co_await second.ReadByte(remote_file, offset + index), 'o');
+    }
+  });
+}
+
 TEST_F(PageCacheTest, IdleOpenFilesWithoutGrantsCauseFewQueries) {
   constexpr int kFileCount = 400;
   simulator.Run([&]() -> Task<> {
