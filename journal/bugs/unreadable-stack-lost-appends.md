@@ -17,6 +17,12 @@
 
 **Cost.** None with a readable stack. Without one, a worker reads the mappings, and the large writes of a process with a queue fail, which 0.3.0 applied. An empty stack delays the event loop by 100 ms.
 
-**What remains,** only without a stack. A queue with `IORING_SETUP_NO_MMAP` has no mapping to find. A large write whose descriptor another thread replaces is applied request by request, as in 0.3.0.
+## A queue without a mapping
 
-**Tests.** `WriteWithAnUnreadableStackAndAQueueKeepsTheRemoteAppend` and the two after it, `CallWithAnUnreadableStackIsWholeWithoutAQueueAndRefusedWithOne`, and `KernelFunctionIsUnknownWithoutAStack`.
+A review of that fix, by a model, found that a queue with `IORING_SETUP_NO_MMAP` has no mapping to find, and that a large write whose descriptor was replaced was applied request by request.
+With `IORING_SETUP_REGISTERED_FD_ONLY` a queue has no descriptor either, so nothing in `/proc` proves its absence.
+
+The mount therefore no longer looks for one: each call without a readable stack gets the results above. On a kernel without stacks that would fail every large write, so a writable mount now refuses to
+start there, as it does without ptrace access. That reverses the rejection above. **Cost.** Every large write fails for a process whose stack a security module hides, or that stays on a CPU for 100 ms during its wait.
+
+**Tests.** `WriteWithAnUnreadableStackAndAQueueKeepsTheRemoteAppend` and the two after it, `CallWithAnUnreadableStackIsRefused`, and `KernelFunctionIsUnknownWithoutAStack`.

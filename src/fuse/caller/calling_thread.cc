@@ -67,13 +67,14 @@ std::optional<bool> IsInterruptedByIoUring(CallingThread& request, const SystemC
 
 Task<Result<SystemCall>> ConfirmSystemCall(CallingThread& request, SystemCall call) {
   using enum SystemCall::Type;
-  if (const std::optional<bool> is_io_uring = IsInterruptedByIoUring(request, call))
+  if (call.type == kUnknown) {
+    // Without the stack, it may be a synchronous call whose descriptor was replaced.
+    if (request.is_answered() ||
+        request.inspector().IsInKernelFunction(request.thread_id(), {}).has_value())
+      co_return call;
+  } else if (const std::optional<bool> is_io_uring = IsInterruptedByIoUring(request, call)) {
     co_return *is_io_uring ? SystemCall{.type = kIoUring} : call;
-  const auto lacks_queue = [](CallerInspector& inspector, pid_t thread_id) {
-    const std::optional<IoUringQueues> queues = inspector.ReadIoUringQueues(thread_id);
-    return queues && !queues->has_queue;
-  };
-  if ((co_await request.InspectMemory(lacks_queue)).value_or(false)) co_return call;
+  }
   if (request.is_answered())
     co_return MakeError(ErrorCode::kInterrupted, "thread_id={} was killed", request.thread_id());
   co_return SystemCall{.type = kIoUring, .is_type_assumed = true};

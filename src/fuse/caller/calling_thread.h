@@ -132,7 +132,8 @@ Task<SystemCall> ReadSystemCallOrUnknown(CallingThread& request, InodeId inode);
 // io_uring can run a transfer at the end of any call of its thread, and /proc then still shows that
 // call. So pass a call through this before its arguments decide what a request writes or returns.
 // It reads the thread's kernel stack, which is too slow for every request.
-// Without that stack, it assumes io_uring unless the process has no queue. Fails if it is killed.
+// Without that stack, it assumes io_uring, whose queue need not show in /proc. Fails if it is
+// killed.
 Task<Result<SystemCall>> ConfirmSystemCall(CallingThread& request, SystemCall call);
 // The check of the stack alone. Returns nullopt if that is unreadable.
 std::optional<bool> IsInterruptedByIoUring(CallingThread& request, const SystemCall& call);

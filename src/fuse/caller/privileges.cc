@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "base/text_file.h"
+#include "fuse/caller/caller_inspector.h"
 
 namespace epochfs::fuse {
 namespace {
@@ -61,6 +62,11 @@ Status CheckWritePrivileges() {
     return MakeError(ErrorCode::kNotPermitted,
                      "a writable mount needs the /proc of its own PID namespace; mount that, or "
                      "mount read-only with -o ro");
+  }
+  if (!GetProcInspector().IsInKernelFunction(gettid(), {}).has_value()) {
+    return MakeError(ErrorCode::kNotPermitted,
+                     "a writable mount needs /proc/PID/stack with symbol names; use a kernel with "
+                     "CONFIG_STACKTRACE and CONFIG_KALLSYMS, or mount read-only with -o ro");
   }
   return {};
 }

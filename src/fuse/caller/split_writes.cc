@@ -34,8 +34,7 @@ Task<Result<SplitWrites::PreparedWrite>> SplitWrites::PrepareWrite(CallingThread
     CO_ASSIGN_OR_RETURN(call, co_await ConfirmSystemCall(request, call));
   }
   if (call.is_type_assumed) {
-    constexpr std::string_view kReason =
-        "its process uses io_uring and its kernel stack is unreadable, so it may not be atomic";
+    constexpr std::string_view kReason = "its kernel stack is unreadable, so it may not be atomic";
     request.LogRefusal(inode, kReason);
     co_return MakeError(ErrorCode::kUnsupported, "{}", kReason);
   }

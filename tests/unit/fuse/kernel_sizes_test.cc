@@ -238,10 +238,12 @@ TEST_F(EndOfFileCallTest, RollbackWithAnUnreadableStackAndUnknownQueuesKeepsTheR
   EXPECT_EQ(ReadContent(), "abcdefgh");
 }
 
-TEST_F(EndOfFileCallTest, AppendWithoutAQueueNeedsNoStack) {
+// A queue with IORING_SETUP_NO_MMAP has no mapping.
+TEST_F(EndOfFileCallTest, WriteWithAnUnreadableStackAndNoVisibleQueueKeepsTheRemoteAppend) {
   GetThread(kThread).kernel_function.reset();
-  EXPECT_OK(WriteAtFormerEnd({.type = SystemCall::Type::kSynchronous, .write_flags = RWF_APPEND}));
-  EXPECT_EQ(ReadContent(), "abcdefghX");
+  EXPECT_ERROR(WriteAtFormerEnd({.type = SystemCall::Type::kSynchronous, .number = SYS_pread64}),
+               ErrorCode::kInterrupted);
+  EXPECT_EQ(ReadContent(), "abcdefgh");
 }
 
 TEST_F(EndOfFileCallTest, RollbackOfAFailedAioWriteKeepsTheRemoteAppend) {

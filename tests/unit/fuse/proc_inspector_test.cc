@@ -71,6 +71,11 @@ TEST(ProcInspectorTest, KernelFunctionIsUnknownWithoutAStack) {
   EXPECT_EQ(GetProcInspector().IsInKernelFunction(/*thread_id=*/0, kPrefixes), std::nullopt);
 }
 
+TEST(ProcInspectorTest, ThreadReadsItsOwnStack) {
+  if (geteuid() != 0) GTEST_SKIP() << "reading a kernel stack requires root";
+  EXPECT_EQ(GetProcInspector().IsInKernelFunction(gettid(), {}), false);
+}
+
 TEST(ProcInspectorTest, ReadsTheCallOfABlockedThread) {
   std::array<int, 2> descriptors{};
   ASSERT_EQ(pipe(descriptors.data()), 0);

@@ -237,12 +237,15 @@ TEST_F(SplitWritesTest, IoUringWriteAtTheEndOfAnotherWriteDoesNotTakeItsBuffer) 
   EXPECT_ERROR(PrepareWrite(0), ErrorCode::kUnsupported);
 }
 
-TEST_F(SplitWritesTest, CallWithAnUnreadableStackIsWholeWithoutAQueueAndRefusedWithOne) {
+TEST_F(SplitWritesTest, CallWithAnUnreadableStackIsRefused) {
   BeginCall(2 * part_size_);
   writer_.kernel_function.reset();
-  EXPECT_EQ(PrepareWrite(0), 2 * part_size_);
-  EXPECT_EQ(PrepareWrite(part_size_), 0);
-  writer_.queues->has_queue = true;
+  for (const bool has_queue : {false, true}) {
+    writer_.queues->has_queue = has_queue;
+    EXPECT_ERROR(PrepareWrite(0), ErrorCode::kUnsupported);
+  }
+  writer_.queues->has_queue = false;
+  writer_.call.type = SystemCall::Type::kUnknown;  // Its descriptor was replaced.
   EXPECT_ERROR(PrepareWrite(0), ErrorCode::kUnsupported);
 }
 
