@@ -16,6 +16,6 @@ the query for capabilities by which the mount tells a truncation from a rollback
 
 **Cost.** None; `chown` saves one request. An earlier shard ignores the field, so during an upgrade those two cases still send a mode. Modes that the bug restored cannot be detected.
 
-**What remains.** For root without `CAP_FSETID`, a write keeps the bits, as in 0.3.0. That is a known issue.
+**What remains.** Nothing, since [a later fix](privileges-that-the-shard-cannot-see.md) of root's writes and of 32-bit programs.
 
 **Tests.** `test_removal_of_set_id_bits_keeps_a_concurrent_chmod`, which failed before, and the three tests after it.

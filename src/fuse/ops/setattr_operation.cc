@@ -6,6 +6,7 @@
 #include "fuse/caller/privileges.h"
 #include "fuse/names/restarted_change.h"
 #include "fuse/ops/operations.h"
+#include "fuse/ops/set_id_bits.h"
 #include "protocol/acl.h"
 #include "protocol/permissions.h"
 
@@ -18,9 +19,10 @@ namespace {
 Task<bool> ShouldClearSetIdBits(Request& request, InodeId inode,
                                 const pb::AttributeChanges& changes) {
   if (changes.ByteSizeLong() == 0) {
-    const SystemCall call = co_await ReadSystemCallOrUnknown(request, InodeId{});
-    if (IsOwnerChange(call)) co_return true;
-    if (!call.has_number()) {
+    const std::optional<bool> is_owner_change =
+        IsInOwnerChange(request, co_await ReadSystemCallOrUnknown(request, InodeId{}));
+    if (is_owner_change == true) co_return true;
+    if (!is_owner_change) {
       const auto attributes = request.mount().reported_attributes.Find(inode);
       co_return attributes&& HasOwnerRights(request.caller(), *attributes);
     }
@@ -28,18 +30,6 @@ Task<bool> ShouldClearSetIdBits(Request& request, InodeId inode,
     co_return false;
   }
   co_return request.caller().uid() == 0 && !HasCapability(request.thread_id(), CAP_FSETID);
-}
-
-// A shard before 0.3.1 needs an explicit mode, which can replace that of a concurrent chmod.
-Task<Result<pb::Attributes>> ClearRemainingSetIdBits(Request& request,
-                                                     const pb::AttributeChanges& changes,
-                                                     Result<pb::Attributes> attributes) {
-  if (!attributes || !changes.should_clear_set_id_bits() || GetSetIdBits(attributes->mode()) == 0)
-    co_return attributes;
-  pb::AttributeChanges mode_change;
-  mode_change.set_mode(attributes->mode() & ALLPERMS & ~GetSetIdBits(attributes->mode()));
-  co_return co_await request.client().SetAttributes(request.caller(), InodeId{attributes->inode()},
-                                                    mode_change);
 }
 
 // The request for O_TRUNC has no handle either, but the feed needs one to report the close. The

@@ -1,6 +1,8 @@
 #include "fuse/cache/end_of_file_calls.h"
 #include "fuse/caller/io_uring_guard.h"
 #include "fuse/ops/operations.h"
+#include "fuse/ops/set_id_bits.h"
+#include "fuse/session/kernel_messages.h"
 
 namespace epochfs::fuse {
 namespace {
@@ -55,15 +57,25 @@ Task<Status> WriteFromCaller(Request& request, KernelNode node, FileHandle file,
   co_return {};
 }
 
+// libfuse passes a write's data in place, directly after its arguments, but omits this flag.
+bool LacksFsetidCapability(const char* data) {
+  fuse_write_in arguments{};
+  std::memcpy(&arguments, data - sizeof(arguments), sizeof(arguments));
+  return (arguments.write_flags & FUSE_WRITE_KILL_SUIDGID) != 0;
+}
+
 Task<Status> WriteFile(Request& request, KernelNode node, const char* buffer, size_t size,
                        uint64_t offset, fuse_file_info* file_info) {
   const FileHandle file{file_info->fh};
   const int flags = file_info->flags;
+  const bool lacks_fsetid = LacksFsetidCapability(buffer);
   Bytes data = request.mount().dispatcher.ShareRequestData({buffer, size});
   if (file_info->writepage != 0)
     co_return MakeError(ErrorCode::kIo, "a read-only mount was remounted with rw, and mapped");
   request.mount().kernel_sizes.RecordLockAcquisition(node);
   request.mount().flushed_files.erase(file);
+  if (lacks_fsetid && request.caller().uid() == 0)
+    CO_RETURN_IF_ERROR(co_await ClearSetIdBits(request, file));
   // The second attempt has a copy. One in a file must be repeated until a page grant has ended.
   for (bool may_be_lazy = true;; may_be_lazy = false) {
     const Status status =

@@ -1,7 +1,7 @@
 #include <linux/xattr.h>
 
-#include "fuse/caller/path_calls.h"
 #include "fuse/ops/operations.h"
+#include "fuse/ops/set_id_bits.h"
 #include "map/map_follower.h"
 #include "protocol/acl.h"
 #include "protocol/permissions.h"
@@ -43,7 +43,8 @@ Task<Status> ReplyWithAcl(Request& request, KernelNode node, std::string name, s
 // With FUSE_HANDLE_KILLPRIV, the kernel removes the capabilities before anything has checked that a
 // chown may clear the set-ID bits. A call that will fail that check must have no effect.
 Task<Status> CheckCapabilityRemoval(Request& request, InodeId inode) {
-  if (!IsOwnerChange(co_await ReadSystemCallOrUnknown(request, InodeId{}))) co_return {};
+  if (IsInOwnerChange(request, co_await ReadSystemCallOrUnknown(request, InodeId{})) == false)
+    co_return {};
   CO_ASSIGN_OR_RETURN(const pb::Attributes attributes,
                       co_await request.client().GetAttributes(inode));
   if (HasOwnerRights(request.caller(), attributes) ||

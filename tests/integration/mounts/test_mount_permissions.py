@@ -1,6 +1,8 @@
 """Other users on a mount that root made."""
 
+import errno
 import os
+import platform
 import shutil
 import stat
 import struct
@@ -16,6 +18,7 @@ import pytest
 from epochfs import Client
 from harness import Cluster, wait_until
 from harness.system_calls import libc
+from mounts.test_mount_32_bit_writes import build_32_bit_program
 
 Directories = tuple[Path, Path]
 USER_ID = 61001
@@ -281,17 +284,32 @@ def test_root_keeps_set_id_bits_only_with_its_capability(
     assert stat.S_IMODE(remote_path.stat().st_mode) == expected_mode
 
 
-@pytest.mark.xfail(reason="a write of uid 0 never clears the bits", raises=AssertionError)
-def test_write_by_root_without_its_capability_clears_set_id_bits(
-    mounted_directories: Directories,
+@pytest.mark.parametrize("statement", ["os.write(1, b'x')", "os.sendfile(1, 0, 0, 1)"])
+@pytest.mark.parametrize("capability, expected_mode", [("+fsetid", 0o6755), ("-fsetid", 0o755)])
+def test_write_by_root_keeps_set_id_bits_only_with_its_capability(
+    mounted_directories: Directories, statement: str, capability: str, expected_mode: int
 ) -> None:
-    path = mounted_directories[0] / "file"
-    path.touch()
-    path.chmod(0o4755)
-    subprocess.run(
-        ["setpriv", "--bounding-set=-fsetid", "tee", "--append", path], input=b"x", check=True
-    )
-    assert stat.S_IMODE(path.stat().st_mode) == 0o755
+    path, remote_path = (directory / "file" for directory in mounted_directories)
+    command = ["setpriv", f"--bounding-set={capability}", sys.executable, "-c"]
+    with open(path, "wb") as file, open(__file__, "rb") as source:
+        remote_path.chmod(0o6755)
+        subprocess.run([*command, f"import os; {statement}"], stdin=source, stdout=file, check=True)
+    assert (stat.S_IMODE(remote_path.stat().st_mode), path.stat().st_size) == (expected_mode, 1)
+
+
+@pytest.mark.skipif(platform.machine() != "x86_64", reason="needs x86")
+@pytest.mark.parametrize("mode, expected_errno", [(0o4755, errno.EPERM), (0o755, 0)])
+def test_32_bit_empty_chown_removes_capabilities_only_if_it_succeeds(
+    mounted_directories: Directories, tmp_path: Path, mode: int, expected_errno: int
+) -> None:
+    first, second = mounted_directories
+    shutil.copy(build_32_bit_program(Path(__file__).with_name("chown_32_bit.c"), tmp_path), first)
+    (first / "file").touch()
+    (first / "file").chmod(mode)
+    os.setxattr(first / "file", CAPABILITY_NAME, CAP_NET_RAW_VALUE)
+    assert succeeds_as_user(f"./chown_32_bit; [ $? = {expected_errno} ]", second)
+    assert os.listxattr(first / "file") == ([CAPABILITY_NAME] if expected_errno else [])
+    assert stat.S_IMODE((first / "file").stat().st_mode) == mode
 
 
 def test_feed_names_the_user_behind_each_side_effect(cluster: Cluster) -> None:
