@@ -7,8 +7,8 @@
 namespace epochfs::fuse {
 namespace {
 
-// A lookup can wait for an unavailable shard.
-constexpr Duration kBarrierTimeout = 1s;
+// Bounds the wait of walks for a commit, which can wait for a dead client.
+constexpr Duration kCommitHoldTimeout = 100ms;
 constexpr Duration kMinPollInterval = 50us;
 constexpr Duration kMaxPollInterval = 5ms;
 // A thread applies its reply long before it has used this much CPU time.
@@ -85,16 +85,29 @@ Task<Result<RenameBarrier::Guard>> RenameBarrier::RunRename(
   co_return guard;
 }
 
+Task<Result<RenameBarrier::Guard>> RenameBarrier::RunContendedRename(
+    ThreadPointer thread, DirectoryNodes::Location source, Task<Status> change) {
+  const auto rename = std::make_shared<Rename>(Rename{.reply = {.thread = std::move(thread)}});
+  const Guard guard = MakeReplyGuard(rename);
+  TaskScope concurrent_drain;
+  concurrent_drain.Spawn(DrainWalks(rename, {&source, 1}, kCommitHoldTimeout));
+  CO_RETURN_IF_ERROR(co_await std::move(change));
+  concurrent_drain.Cancel();
+  co_await DrainWalks(rename, {&source, 1});
+  co_return guard;
+}
+
 RenameBarrier::Guard RenameBarrier::MakeReplyGuard(std::shared_ptr<Rename> rename) {
   return {nullptr, [rename = std::move(rename)](void*) { rename->is_answered = true; }};
 }
 
 Task<> RenameBarrier::DrainWalks(std::shared_ptr<Rename> rename,
-                                 std::span<const DirectoryNodes::Location> sources) {
-  rename->deadline = runtime_.GetDeadline(kBarrierTimeout);
+                                 std::span<const DirectoryNodes::Location> sources,
+                                 Duration timeout) {
+  rename->deadline = runtime_.GetDeadline(timeout);
   for (const DirectoryNodes::Location& source : sources) renames_.Store(source.first, rename);
   // A blocked thread may wait for a lookup that the mount has yet to receive.
-  int remaining_poll_count = 0;
+  int& remaining_poll_count = rename->remaining_poll_count;
   for (Duration delay = kMinPollInterval; runtime_.GetTime() < rename->deadline;
        delay = std::min(2 * delay, kMaxPollInterval)) {
     bool has_walk = false;
@@ -106,6 +119,7 @@ Task<> RenameBarrier::DrainWalks(std::shared_ptr<Rename> rename,
     if (has_walk) {
       remaining_poll_count = kMaxQueuePollCount;
     } else if (remaining_poll_count-- == 0 || !has_queued_requests_()) {
+      remaining_poll_count = 0;
       break;
     }
     co_await runtime_.Sleep(delay);

@@ -54,6 +54,10 @@ class RenameBarrier {
   // that showed its result would detach that entry until the reply, and its submounts for good.
   Task<Result<Guard>> RunRename(ThreadPointer thread, std::vector<DirectoryNodes::Location> sources,
                                 Task<Status> change);
+  // Equals `change` and then PrepareRenameReply, but drains the walks during `change`. That
+  // shortens the hold of the parent's lock, and lengthens the wait of the walks.
+  Task<Result<Guard>> RunContendedRename(ThreadPointer thread, DirectoryNodes::Location source,
+                                         Task<Status> change);
   bool HasRename(KernelNode directory) const {
     return renames_.FindPointer(directory.id) != nullptr;
   }
@@ -64,6 +68,9 @@ class RenameBarrier {
   Task<> WaitForEarlierWalks(pid_t thread_id, KernelNode directory);
 
  private:
+  // A lookup can wait for an unavailable shard.
+  static constexpr Duration kBarrierTimeout = 1s;
+
   struct WalkStep {
     Reply reply;
     DirectoryNodes::Location location;  // The name is empty for a getattr.
@@ -74,6 +81,7 @@ class RenameBarrier {
     Reply reply;
     TimePoint deadline;
     bool is_answered = false;
+    int remaining_poll_count = 0;  // Of the request queue. It outlasts a cancelled DrainWalks.
   };
   struct HeldWalk {
     uint64_t directory_id;
@@ -83,7 +91,8 @@ class RenameBarrier {
   static Guard MakeReplyGuard(std::shared_ptr<Rename> rename);
   // Holds new walks through the parents of `sources`, and waits for those that lead to them.
   Task<> DrainWalks(std::shared_ptr<Rename> rename,
-                    std::span<const DirectoryNodes::Location> sources);
+                    std::span<const DirectoryNodes::Location> sources,
+                    Duration timeout = kBarrierTimeout);
   // Returns whether the last reply to another thread leads to `source`. Removes the applied ones.
   bool PollSteps(pid_t thread_id, const DirectoryNodes::Location& source);
 

@@ -228,9 +228,15 @@ Task<Status> RunRemoval(Request& request, std::optional<DirectoryNodes::Location
   Task<Status> removal = remove(is_restarted ? InodeId{} : target_node.inode());
   Status status;
   RenameBarrier::Guard barrier;
-  if (source_node && target_file.id == 0) {
-    const auto guard = co_await request.mount().rename_barrier.RunRename(
-        request.shared_thread(), {*source}, std::move(removal));
+  const bool is_contended_rename =
+      source && request.mount().directory_gate.IsContended(KernelNode(source->first).inode());
+  if ((source_node || is_contended_rename) && target_file.id == 0) {
+    RenameBarrier& rename_barrier = request.mount().rename_barrier;
+    const auto guard =
+        co_await (source_node ? rename_barrier.RunRename(request.shared_thread(), {*source},
+                                                         std::move(removal))
+                              : rename_barrier.RunContendedRename(request.shared_thread(), *source,
+                                                                  std::move(removal)));
     if (!guard) status = std::unexpected(guard.error());
     barrier = guard.value_or(nullptr);
   } else {

@@ -40,6 +40,18 @@ class BarrierTest : public CallerTest {
       return rename_barrier_.PrepareRenameReply(request.shared_thread(), {kParent.id, "old"});
     });
   }
+  // Its commit ends with `commit_status_` at `committed_`.
+  void StartContendedRename() {
+    StartChange([this](FakeRequest& request) -> Task<RenameBarrier::Guard> {
+      const auto commit = [this]() -> Task<Status> {
+        co_await committed_.Wait();
+        co_return commit_status_;
+      };
+      co_return (co_await rename_barrier_.RunContendedRename(request.shared_thread(),
+                                                             {kParent.id, "old"}, commit()))
+          .value_or(nullptr);
+    });
+  }
   void StartNegativeLookup(uint64_t open_flags) {
     SetOpenCall(kChanger, "new", open_flags);
     StartChange([this](FakeRequest& request) {
@@ -64,6 +76,8 @@ class BarrierTest : public CallerTest {
     simulator_.RunFor(10ms);
   }
 
+  Event committed_;
+  Status commit_status_;
   bool has_queued_requests_ = false;
   bool is_walk_answered_ = false;
   bool is_change_answered_ = false;
@@ -174,6 +188,63 @@ TEST_F(RenameBarrierTest, StarvedThreadDelaysARenameForOneSecond) {
   EXPECT_FALSE(is_change_answered_);
   simulator_.RunFor(100ms);
   EXPECT_TRUE(is_change_answered_);
+}
+
+TEST_F(RenameBarrierTest, ContendedRenameDrainsTheWalksDuringItsCommit) {
+  has_queued_requests_ = true;
+  StartGetattr();
+  StartContendedRename();
+  SetState(kWalker, kSleeping);
+  simulator_.RunFor(20ms);
+  StartGetattr();
+  committed_.Set();
+  simulator_.RunFor(1us);
+  EXPECT_TRUE(is_change_answered_);
+  simulator_.RunFor(200ms);
+  EXPECT_FALSE(is_walk_answered_) << "the kernel has yet to move the entry";
+  SetState(kChanger, kSleeping);
+  EXPECT_TRUE(is_walk_answered_);
+}
+
+TEST_F(RenameBarrierTest, ContendedRenameWaitsForAWalkThatPassedDuringASlowCommit) {
+  StartContendedRename();
+  StartGetattr();
+  EXPECT_FALSE(is_walk_answered_);
+  simulator_.RunFor(100ms);
+  EXPECT_TRUE(is_walk_answered_);
+  committed_.Set();
+  simulator_.RunFor(100ms);
+  EXPECT_FALSE(is_change_answered_) << "the walk may be about to revalidate the entry";
+  SetState(kWalker, kSleeping);
+  EXPECT_TRUE(is_change_answered_);
+}
+
+TEST_F(RenameBarrierTest, ContendedRenameWaitsForALookupThatIsQueuedAtTheEndOfItsCommit) {
+  StartGetattr();
+  GetThread(kWalker).state = kSleeping;
+  has_queued_requests_ = true;
+  RenameBarrier::Guard lookup;
+  tasks_.Spawn([&]() -> Task<> {
+    co_await Sleep(10us);
+    committed_.Set();
+    co_await Sleep(50us);
+    lookup = BeginLookup("old");
+  });
+  StartContendedRename();
+  EXPECT_FALSE(is_change_answered_);
+  lookup.reset();
+  simulator_.RunFor(50ms);
+  EXPECT_TRUE(is_change_answered_);
+}
+
+TEST_F(RenameBarrierTest, FailedContendedRenameReleasesTheWalks) {
+  StartContendedRename();
+  StartGetattr();
+  commit_status_ = MakeError(ErrorCode::kNotFound, "name=old is missing");
+  committed_.Set();
+  simulator_.RunFor(1ms);
+  SetState(kChanger, kSleeping);
+  EXPECT_TRUE(is_walk_answered_);
 }
 
 TEST_F(CreateBarrierTest, LookupOfACreateWaitsForAnEarlierWalk) {
