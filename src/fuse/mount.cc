@@ -102,7 +102,6 @@ Task<Status> ServeMount(SystemRuntime& runtime, Client& client, MountOptions opt
   const fuse::KernelNode root =
       mount.directory_nodes.AcquireNode(options.root_inode, {}, /*is_private=*/true);
   mount.session.set_root(root);
-  mount.reply_table.set_root(root);
   mount.directory_mover.set_root(root.inode());
   // A second mount would be fenced by the locks of the one that it hides.
   if (fuse::ReadMountType(options.mount_point) == "fuse.epochfs") {

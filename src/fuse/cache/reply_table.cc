@@ -1,6 +1,5 @@
 #include "fuse/cache/reply_table.h"
 
-#include <absl/strings/str_split.h>
 #include <linux/xattr.h>
 #include <unistd.h>
 
@@ -96,8 +95,7 @@ Outcome ReplyTable::AnswerGetattr(const Query& query, Caller& caller, TableReply
   const InodeRow* const row = FindInode(query.header.nodeid, query.time);
   if (row == nullptr || query.time >= row->expiry || row->hit_count == kMaxDirectoryHitCount)
     return Outcome::kMiss;
-  if (!row->is_exact && !query.is_permission_check && !IsStatOfDescendant(query, caller, *row))
-    return Outcome::kNeedsSystemCall;
+  if (!row->is_exact && !query.is_permission_check) return Outcome::kNeedsSystemCall;
   SetBody(reply, fuse_attr_out{.attr = row->encoded_attributes});
   caller.hits.trace = Trace::kEmpty;
   if (S_ISDIR(row->encoded_attributes.mode)) {
@@ -130,8 +128,6 @@ Outcome ReplyTable::AnswerLookup(const Query& query, Caller& caller, TableReply&
   }
   const bool is_directory = row != nullptr && S_ISDIR(row->encoded_attributes.mode);
   if (is_directory) ++lookup_counts_[row->node_id];
-  caller.found_directory_name = is_directory ? query.name : "";
-  caller.may_have_followed_symlink &= is_directory;
   caller.follows_lookup = row != nullptr;
 
   Hits& hits = caller.hits;
@@ -181,26 +177,6 @@ Outcome ReplyTable::AnswerXattr(const Query& query, Caller& caller, TableReply& 
   return Outcome::kHit;
 }
 
-// Without a symbolic link or a special name, a stat returns the attributes of a directory only
-// directly after the lookup of its last name. See also IsStatOfDescendant in directory_calls.h.
-bool ReplyTable::IsStatOfDescendant(const Query& query, const Caller& caller,
-                                    const InodeRow& row) const {
-  if (caller.may_have_followed_symlink) return false;
-  KernelNode node = root_;
-  bool is_descendant = false;
-  absl::string_view last_name;
-  for (const absl::string_view name : absl::StrSplit(ToKey(query.stat_path), '/')) {
-    if (name.empty() || name == "." || name == "..") return false;
-    last_name = name;
-    is_descendant |= node.id == query.header.nodeid;
-    if (is_descendant) continue;
-    const EntryRow* const entry = FindEntry(node, {name.data(), name.size()}, query.time);
-    if (entry == nullptr) return false;
-    node = entry->node_id;
-  }
-  return is_descendant && last_name != caller.found_directory_name && last_name != row.name;
-}
-
 void ReplyTable::RecordStep(const Query& query, Hits& hits) {
   hits.step_node_id = query.header.nodeid;
   hits.is_step_lookup = query.header.opcode == FUSE_LOOKUP;
@@ -226,12 +202,11 @@ const ReplyTable::EntryRow* ReplyTable::FindEntry(KernelNode parent, std::string
 }
 
 void ReplyTable::StoreAttributes(KernelNode node, ExportedAttributes exported, TimePoint expiry,
-                                 bool allows_acl_replies, std::string name) {
+                                 bool allows_acl_replies) {
   InodeRow row{.node_id = node.id,
                .encoded_attributes = EncodeAttributes(exported.attributes),
                .is_exact = exported.is_exact,
                .expiry = expiry,
-               .name = std::move(name),
                .allows_acl_replies = allows_acl_replies};
   row.attributes = std::move(exported.attributes);
   const std::scoped_lock lock(mutex_);
@@ -335,8 +310,6 @@ void ReplyTable::EnableCaller(pid_t thread_id, const Credentials& credentials,
   caller.is_enabled = true;
   caller.credentials = credentials;
   caller.follows_lookup = state.follows_lookup;
-  caller.may_have_followed_symlink = state.may_have_followed_symlink;
-  caller.found_directory_name = state.found_directory_name;
 }
 
 void ReplyTable::DisableCaller(pid_t thread_id) {

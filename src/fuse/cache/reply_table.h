@@ -37,7 +37,6 @@ using UnsentReplyGuard = std::unique_ptr<std::atomic<uint32_t>, CountDecrementer
 struct TableReply {
   fuse_out_header header{};
   std::array<char, 256> body;
-  bool needs_path = false;  // The outcome depends on the path of a stat. Also set for a miss.
   BytesList data;           // Replaces `body` for a read.
   UnsentReplyGuard unsent_guard;
 };
@@ -50,18 +49,15 @@ class ReplyTable final : public ExportObserver {
     std::string_view name;     // Of the entry or the extended attribute.
     uint32_t buffer_size = 0;  // For an extended attribute or their list.
     TimePoint time;            // After the request's receipt.
-    // These describe the caller's system call, and are false or empty if it was not read.
+    // These describe the caller's system call, and are false if it was not read.
     bool is_permission_check = false;
     bool creates_no_name = false;
-    std::string_view stat_path;  // Relative to the mount point.
   };
   enum class Outcome : uint8_t { kHit, kMiss, kNeedsSystemCall };
 
-  // What decides a thread's next replies. See ThreadRecord for the last two.
+  // What decides a thread's next replies.
   struct CallerState {
     bool follows_lookup = false;  // Its next lookup may be that of a rename's new name.
-    bool may_have_followed_symlink = false;
-    std::string_view found_directory_name;
   };
 
   // The combined effect of a thread's consecutive hits.
@@ -87,11 +83,9 @@ class ReplyTable final : public ExportObserver {
 
   // The methods that invalidate a file's row also suspend the file there.
   ReadTable& read_table() { return read_table_; }
-  void set_root(KernelNode root) { root_ = root; }
-  // From `expiry` on, the row answers only the lookups of its directory. `name` is that of a
-  // directory's entry in the kernel.
+  // From `expiry` on, the row answers only the lookups of its directory.
   void StoreAttributes(KernelNode node, ExportedAttributes exported, TimePoint expiry,
-                       bool allows_acl_replies, std::string name = {});
+                       bool allows_acl_replies);
   void AllowAclReplies(KernelNode node);
   // `node` is 0 for a missing name.
   void StoreEntry(KernelNode parent, std::string_view name, KernelNode node, ExportLease lease);
@@ -142,7 +136,6 @@ class ReplyTable final : public ExportObserver {
     fuse_attr encoded_attributes{};
     bool is_exact = false;
     TimePoint expiry;
-    std::string name;
     bool allows_acl_replies = false;
     mutable uint32_t hit_count = 0;  // Of a directory's getattrs.
   };
@@ -155,8 +148,6 @@ class ReplyTable final : public ExportObserver {
     bool is_enabled = false;
     bool is_listed = false;  // In threads_with_hits_.
     bool follows_lookup = false;
-    bool may_have_followed_symlink = false;
-    std::string found_directory_name;
     Credentials credentials;
     Hits hits;
   };
@@ -167,14 +158,12 @@ class ReplyTable final : public ExportObserver {
   // These two return null after the end of the row's lease.
   const InodeRow* FindInode(KernelNode node, TimePoint time) const;
   const EntryRow* FindEntry(KernelNode parent, std::string_view name, TimePoint time) const;
-  bool IsStatOfDescendant(const Query& query, const Caller& caller, const InodeRow& row) const;
   Outcome AnswerGetattr(const Query& query, Caller& caller, TableReply& reply) const;
   Outcome AnswerLookup(const Query& query, Caller& caller, TableReply& reply);
   Outcome AnswerXattr(const Query& query, Caller& caller, TableReply& reply) const;
   static void RecordStep(const Query& query, Hits& hits);
 
   ReadTable read_table_;
-  KernelNode root_ = FUSE_ROOT_ID;
   std::atomic<uint64_t> report_sequence_ = 0;
   std::atomic<bool> answers_directory_lookups_ = true;
   std::atomic<TimePoint> rename_check_end_time_;

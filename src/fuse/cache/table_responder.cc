@@ -47,11 +47,11 @@ bool TableResponder::IsQuery(std::string_view message) {
          header.opcode == FUSE_GETXATTR || header.opcode == FUSE_LISTXATTR;
 }
 
-bool TableResponder::FindReply(std::string_view message, bool may_block, TableReply& reply) const {
+bool TableResponder::FindReply(std::string_view message, bool may_yield, TableReply& reply) const {
   const auto header = ConsumeStruct<fuse_in_header>(message);
   ReplyTable::Query query{.header = header, .time = ReadLeaseClock()};
   if (header.opcode == FUSE_READ)
-    return FindReadReply(query, ConsumeStruct<fuse_read_in>(message), may_block, reply);
+    return FindReadReply(query, ConsumeStruct<fuse_read_in>(message), may_yield, reply);
   if (header.opcode == FUSE_GETATTR) {
     if (ConsumeStruct<fuse_getattr_in>(message).getattr_flags != 0) return false;
   } else if (header.opcode != FUSE_LOOKUP) {
@@ -61,14 +61,12 @@ bool TableResponder::FindReply(std::string_view message, bool may_block, TableRe
   ReplyTable::Outcome outcome = table_.FindReply(query, reply);
   if (outcome == ReplyTable::Outcome::kNeedsSystemCall) {
     const auto thread_id = static_cast<pid_t>(header.pid);
-    const std::optional<SystemCall> call = ReadSystemCall(thread_id, may_block);
+    const std::optional<SystemCall> call = ReadSystemCall(thread_id, may_yield);
     if (!call) return false;
-    query.is_permission_check = IsPermissionCheck(*call);
+    query.is_permission_check =
+        IsPermissionCheck(*call) || (header.opcode == FUSE_GETATTR && IsStatByPath(*call) &&
+                                     IsInPermissionCheck(inspector_, thread_id).value_or(false));
     query.creates_no_name = !MayCreateFile(*call) && !(call->has_number() && MayBeRename(*call));
-    std::string path;
-    reply.needs_path = header.opcode == FUSE_GETATTR && IsStatByPath(*call);
-    if (reply.needs_path && may_block)
-      query.stat_path = path = ReadPathInMount(inspector_, thread_id, *call, mount_point_);
     outcome = table_.FindReply(query, reply);
   }
   if (outcome != ReplyTable::Outcome::kHit) return false;
@@ -77,10 +75,10 @@ bool TableResponder::FindReply(std::string_view message, bool may_block, TableRe
 }
 
 bool TableResponder::FindReadReply(const ReplyTable::Query& query, const fuse_read_in& request,
-                                   bool may_block, TableReply& reply) const {
+                                   bool may_yield, TableReply& reply) const {
   const auto is_whole_call = [&] {
     const auto thread_id = static_cast<pid_t>(query.header.pid);
-    const std::optional<SystemCall> call = ReadSystemCall(thread_id, may_block);
+    const std::optional<SystemCall> call = ReadSystemCall(thread_id, may_yield);
     return call && IsReadCall(*call) && !IsVectorCall(*call) &&
            GetBufferListSize(ReadBufferList(inspector_, thread_id, *call)) == request.size;
   };
@@ -99,10 +97,10 @@ bool TableResponder::FindReadReply(const ReplyTable::Query& query, const fuse_re
   return true;
 }
 
-std::optional<SystemCall> TableResponder::ReadSystemCall(pid_t thread_id, bool may_block) const {
+std::optional<SystemCall> TableResponder::ReadSystemCall(pid_t thread_id, bool may_yield) const {
   for (int count = 0; count < kMaxSystemCallReadCount; ++count) {
     if (auto call = inspector_.ReadSystemCall(thread_id, InodeId{})) return call;
-    if (may_block) std::this_thread::yield();
+    if (may_yield) std::this_thread::yield();
   }
   return std::nullopt;
 }

@@ -180,6 +180,11 @@ bool IsStatByPath(const SystemCall& call) {
   return call.number == SYS_newfstatat || call.number == SYS_statx;
 }
 
+std::optional<bool> IsInPermissionCheck(CallerInspector& inspector, pid_t thread_id) {
+  constexpr auto kFunctions = std::to_array<std::string_view>({"fuse_permission"});
+  return inspector.IsInKernelFunction(thread_id, kFunctions);
+}
+
 std::string ReadPathInMount(CallerInspector& inspector, pid_t thread_id, const SystemCall& call,
                             const std::string& mount_point) {
   std::string path = ReadPath(inspector, thread_id, call.arguments[1]);

@@ -7,7 +7,7 @@
 
 namespace epochfs::fuse {
 
-std::string_view ProcFileCache::ReadPrefix(Key key, Buffer& buffer) {
+std::optional<std::string_view> ProcFileCache::ReadPrefix(Key key, Buffer& buffer) {
   const std::pair map_key(key.thread_id, key.descriptor);
   std::unique_lock lock(mutex_);
   std::shared_ptr<FileDescriptor> file = files_.Find(map_key).value_or(nullptr);
@@ -18,8 +18,9 @@ std::string_view ProcFileCache::ReadPrefix(Key key, Buffer& buffer) {
     const std::string path = fmt::format(fmt::runtime(path_format_), key.thread_id, key.descriptor);
     file = std::make_shared<FileDescriptor>(open(path.c_str(), O_RDONLY | O_CLOEXEC));
     if (!file->is_valid()) {
-      if (errno != EMFILE) return {};
-      return {buffer.data(), ReadProcFile(path).value_or("").copy(buffer.data(), buffer.size())};
+      const Result<std::string> text = errno == EMFILE ? ReadProcFile(path) : MakeSystemError(errno, "open");
+      if (!text) return std::nullopt;
+      return std::string_view(buffer.data(), text->copy(buffer.data(), buffer.size()));
     }
     size = read_file();
     if (MayCacheDescriptor(*file)) {
@@ -27,7 +28,8 @@ std::string_view ProcFileCache::ReadPrefix(Key key, Buffer& buffer) {
       files_.Store(map_key, file);
     }
   }
-  return size < 0 ? std::string_view() : std::string_view(buffer.data(), size);
+  if (size < 0) return std::nullopt;
+  return std::string_view(buffer.data(), size);
 }
 
 }  // namespace epochfs::fuse

@@ -6,6 +6,7 @@
 #include <array>
 #include <memory>
 #include <mutex>
+#include <optional>
 #include <string_view>
 
 #include "base/file_descriptor.h"
@@ -21,13 +22,13 @@ class ProcFileCache {
     pid_t thread_id = 0;
     int descriptor = 0;
   };
-  using Buffer = std::array<char, 256>;
+  using Buffer = std::array<char, 8192>;  // Holds a kernel stack, which has up to 64 frames.
 
   // In `path_format`, {0} is the thread id and {1} the descriptor. It must outlive the cache.
   explicit ProcFileCache(std::string_view path_format) : path_format_(path_format) {}
 
-  // Returns the start of the file within `buffer`, or an empty string on failure.
-  std::string_view ReadPrefix(Key key, Buffer& buffer);
+  // Returns the start of the file within `buffer`, or nullopt on failure.
+  std::optional<std::string_view> ReadPrefix(Key key, Buffer& buffer);
 
  private:
   std::string_view path_format_;

@@ -96,7 +96,7 @@ bool HasFrame(std::string_view stack, std::span<const std::string_view> prefixes
 // The stack of a thread that is on a CPU is empty or cut short. One that a signal or a completion
 // has woken from its wait for a reply sleeps again within microseconds. Returns nullopt without a
 // complete stack.
-std::optional<std::string> ReadKernelStack(pid_t thread_id) {
+std::optional<std::string_view> ReadKernelStack(ProcFileCache& stack_files, pid_t thread_id, ProcFileCache::Buffer& buffer) {
   constexpr Duration kTimeout = 100ms;
   constexpr auto kEntryFrames =
       std::to_array<std::string_view>({"entry_", "asm_", "el0", "ret_from_fork"});
@@ -104,8 +104,8 @@ std::optional<std::string> ReadKernelStack(pid_t thread_id) {
   while (true) {
     // The reader itself can be preempted, so the last attempt starts after the deadline.
     const bool is_last_attempt = std::chrono::steady_clock::now() >= deadline;
-    auto stack = ReadProcFile(fmt::format("/proc/{}/stack", thread_id));
-    if (stack && HasFrame(*stack, kEntryFrames)) return *std::move(stack);
+    const auto stack = stack_files.ReadPrefix({thread_id}, buffer);
+    if (stack && HasFrame(*stack, kEntryFrames)) return stack;
     if (!stack || is_last_attempt) return std::nullopt;
     sched_yield();
   }
@@ -212,15 +212,16 @@ class ProcInspector final : public CallerInspector {
 
   std::optional<SystemCall> ReadSystemCall(pid_t thread_id, InodeId inode) override {
     ProcFileCache::Buffer buffer;
-    const std::string_view text = system_call_files_.ReadPrefix({thread_id}, buffer);
+    const std::string_view text = system_call_files_.ReadPrefix({thread_id}, buffer).value_or("");
     if (text.starts_with("running")) return std::nullopt;
     return ParseSystemCall(text, thread_id, inode);
   }
 
   std::optional<bool> IsInKernelFunction(pid_t thread_id,
                                          std::span<const std::string_view> prefixes) override {
-    return ReadKernelStack(thread_id).transform(
-        [&](const std::string& stack) { return HasFrame(stack, prefixes); });
+    ProcFileCache::Buffer buffer;
+    return ReadKernelStack(stack_files_, thread_id, buffer).transform(
+        [&](std::string_view stack) { return HasFrame(stack, prefixes); });
   }
 
   // The fdinfo of a ring or an epoll instance takes a lock that the caller may hold.
@@ -237,7 +238,7 @@ class ProcInspector final : public CallerInspector {
   std::optional<uint64_t> ReadFilePosition(pid_t thread_id, int descriptor,
                                            InodeId inode) override {
     ProcFileCache::Buffer buffer;
-    const std::string_view info = descriptor_files_.ReadPrefix({thread_id, descriptor}, buffer);
+    const std::string_view info = descriptor_files_.ReadPrefix({thread_id, descriptor}, buffer).value_or("");
     if (!info.contains(fmt::format("\nino:\t{}\n", ToInteger(inode)))) return std::nullopt;
     return ParseNumber(info, "pos:");
   }
@@ -272,6 +273,7 @@ class ProcInspector final : public CallerInspector {
   SystemCall ParseSystemCall(std::string_view text, pid_t thread_id, InodeId inode);
 
   ProcFileCache system_call_files_{"/proc/{0}/syscall"};
+  ProcFileCache stack_files_{"/proc/{0}/stack"};
   ProcFileCache descriptor_files_{"/proc/{0}/fdinfo/{1}"};
 };
 

@@ -92,8 +92,6 @@ class ThreadRecord {
   std::weak_ptr<DirectoryStream> directory_stream;  // The last one that the thread opened.
   std::string found_directory_name;                 // Empty if its last lookup found no directory.
   bool has_found_symlink = false;                   // In its last lookup that found no directory.
-  // Also set by a repeated lookup, whose first result may have reset has_found_symlink.
-  bool may_have_followed_symlink = false;
   const std::atomic<uint32_t>* unsent_reply_count = nullptr;  // See ReplyTable.
   uint64_t page_watch_version = 0;                            // At the last read.
   uint64_t page_read_count = 0;

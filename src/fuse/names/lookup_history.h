@@ -31,7 +31,6 @@ class LookupHistory {
     InodeId inode{};       // Of any type. 0 if the name is missing.
     uint64_t name_change_count = 0;
     uint64_t start_sequence = 0;  // Of ReportedAttributes.
-    bool is_repeated = false;
     bool follows_restart = false;  // Of its thread, before the first of repeated lookups.
   };
 
@@ -47,7 +46,6 @@ class LookupHistory {
     last_ = {.parent_node_id = parent.id,
              .name = name,
              .start_sequence = start_sequence,
-             .is_repeated = is_repeated,
              .follows_restart = follows_restart};
   }
 

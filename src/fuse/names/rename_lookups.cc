@@ -72,8 +72,6 @@ Task<KernelNode> RecordLookupResult(CallingThread& request, Client& client, cons
   thread.found_file = file;
   thread.found_directory_name = is_directory ? history.last().name : "";
   if (!is_directory) thread.has_found_symlink = attributes && S_ISLNK(attributes->mode());
-  if (!is_directory) thread.may_have_followed_symlink = thread.has_found_symlink;
-  if (is_directory && history.last().is_repeated) thread.may_have_followed_symlink = true;
   co_return file;
 }
 

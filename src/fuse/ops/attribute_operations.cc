@@ -40,6 +40,10 @@ Task<Freshness> PrepareDirectoryReply(Request& request, KernelNode node) {
   if (is_gated && co_await PredictChange(request, tree, directory, call))
     request.thread().trace.admission = co_await mount.directory_gate.WaitForAdmission(directory);
   if (IsPermissionCheck(call)) co_return Freshness::kDirectoryPermissions;
+  if (IsStatByPath(call) && !request.is_answered()) {
+    if (const auto is_check = IsInPermissionCheck(request.inspector(), request.thread_id()))
+      co_return *is_check ? Freshness::kDirectoryPermissions : Freshness::kExact;
+  }
   const auto fetch_times = [&]() -> Task<> {
     co_await mount.runtime.Sleep(kTimesFetchDelay);
     std::ignore =

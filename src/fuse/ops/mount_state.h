@@ -75,7 +75,7 @@ struct MountState {
   bool has_write_privileges = false;  // Without them, no change and no writable open is admitted.
   bool are_clones_enabled = false;
   ReplyTable reply_table;
-  TableResponder table_responder{reply_table, GetProcInspector(), mount_point};
+  TableResponder table_responder{reply_table, GetProcInspector()};
   DirectoryGate directory_gate{runtime};
   RequestDispatcher dispatcher{runtime,
                                [this](InodeId inode) { return directory_gate.IsContended(inode); },

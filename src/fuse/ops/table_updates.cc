@@ -43,8 +43,7 @@ void ApplyHits(MountState& mount, pid_t thread_id, const ReplyTable::Hits& hits)
   thread->found_file = lookup.node_id;
   const bool is_directory = lookup.inode != InodeId{} && lookup.node_id == 0;
   thread->found_directory_name = is_directory ? lookup.name : "";
-  if (hits.has_non_directory_lookup)
-    thread->has_found_symlink = thread->may_have_followed_symlink = false;
+  if (hits.has_non_directory_lookup) thread->has_found_symlink = false;
 }
 
 // Returns nullopt unless a repeated request would get `attributes` again.
@@ -73,14 +72,12 @@ bool MayDelayWalks(MountState& mount, KernelNode directory) {
 
 void StoreRow(MountState& mount, KernelNode node, ExportedAttributes exported) {
   TimePoint expiry = TimePoint::max();
-  std::string name;
   if (S_ISDIR(exported.attributes.mode())) {
     expiry = MayDelayWalks(mount, node) ? TimePoint::min()
                                         : mount.directory_timeouts.GetGrantExpiry(node.inode());
-    name = mount.directory_nodes.GetLocation(node).second;
   }
   mount.reply_table.StoreAttributes(node, std::move(exported), expiry,
-                                    mount.kernel_acls.MayBeCached(node), std::move(name));
+                                    mount.kernel_acls.MayBeCached(node));
 }
 
 }  // namespace
@@ -127,9 +124,7 @@ void UpdateTableCaller(MountState& mount, ThreadRecord& thread, const Credential
   const LookupHistory& history = thread.trace.lookup_history;
   mount.reply_table.EnableCaller(
       thread.thread_id(), caller,
-      {.follows_lookup = history.last().inode != InodeId{} || history.is_destination(),
-       .may_have_followed_symlink = thread.may_have_followed_symlink,
-       .found_directory_name = thread.found_directory_name});
+      {.follows_lookup = history.last().inode != InodeId{} || history.is_destination()});
 }
 
 void HoldWalks(MountState& mount, KernelNode directory) {

@@ -26,8 +26,6 @@ constexpr int kMaxHitCountPerBatch = 32;
 constexpr uint32_t kWindowChangeCount = 64;
 constexpr Duration kWindowDuration = 4ms;
 constexpr Duration kBusyDuration = 20ms;
-// A stat whose path is read is usually one of several.
-constexpr Duration kPathReadsDuration = 1ms;
 // A thread activates another one after this many requests without an empty queue.
 constexpr int kBacklogReadCount = 32;
 // Reads of this size by several threads make the mount busy, because their copies take longer than
@@ -107,7 +105,7 @@ Task<> DeviceReader::WaitForRequests() {
   }
 }
 
-// A thread can be blocked on a caller's page, whose fault may need further requests.
+// A thread can be blocked on a lock of a caller, whose holder may need further requests.
 void DeviceReader::CheckThreadProgress() {
   const uint64_t read_count = thread_read_count_;
   are_threads_stalled_ = std::exchange(checked_read_count_, read_count) == read_count;
@@ -118,21 +116,16 @@ DeviceReader::Batch DeviceReader::ReceiveRequests() {
   Batch batch;
   if (active_thread_count_ == 0 || are_threads_stalled_) {
     int hit_count = 0;
-    ReadResult result = ReadResult::kNoRequest;
     for (int count = 0; count < kMaxReadCountPerBatch && hit_count < kMaxHitCountPerBatch;
          ++count) {
-      result = ReadRequest(buffer_, /*is_event_loop=*/true);
-      if (result == ReadResult::kNoRequest || result == ReadResult::kDeferred) break;
+      const ReadResult result = ReadRequest(buffer_, /*is_event_loop=*/true);
+      if (result == ReadResult::kNoRequest) break;
       if (result == ReadResult::kAnswered) ++hit_count;
     }
     batch.has_table_hits = hit_count > 0;
-    if (result == ReadResult::kDeferred ||
-        (hit_count > 0 && active_thread_count_ == 0 && NeedsThread())) {
+    if (hit_count > 0 && active_thread_count_ == 0 && IsBusy()) {
       are_threads_stalled_ = false;
-      if (!ActivateThread() && result == ReadResult::kDeferred) {
-        QueueRequest(TakeDeferredQuery());
-        --held_query_count_;
-      }
+      ActivateThread();
     }
   }
   batch.error_number = error_number_;
@@ -191,13 +184,7 @@ DeviceReader::ReadResult DeviceReader::AnswerQuery(std::string_view message, boo
   if (is_copying && ++copying_thread_count_ >= active_thread_count_) ActivateThread();
   const absl::Cleanup end_copy = [&] { copying_thread_count_ -= is_copying ? 1 : 0; };
   TableReply reply;
-  const bool is_hit = responder_->FindReply(message, /*may_block=*/!is_event_loop, reply);
-  if (reply.needs_path) path_reads_end_time_ = Clock::now() + kPathReadsDuration;
-  if (!is_hit && reply.needs_path && is_event_loop && active_thread_count_ == 0 && !is_stopped_) {
-    const std::scoped_lock lock(queue_mutex_);
-    deferred_query_ = Bytes::Copy(message);
-    return ReadResult::kDeferred;
-  }
+  const bool is_hit = responder_->FindReply(message, /*may_yield=*/!is_event_loop, reply);
   const bool is_first = !is_hit && QueueRequest(Bytes::Copy(message));
   --held_query_count_;
   if (is_first && !is_event_loop) WakeEventLoop();
@@ -254,31 +241,26 @@ Duration DeviceReader::GetSpinTimeout() const {
   return IsBusy() ? kBusySpinTimeout : 0s;
 }
 
-bool DeviceReader::NeedsThread() const {
-  return Clock::now() < std::max(busy_end_time_.load(), path_reads_end_time_.load());
-}
-
 void DeviceReader::WakeEventLoop() {
   runtime_.Post([wake_up = wake_up_] { wake_up->NotifyAll(); });
 }
 
-bool DeviceReader::ActivateThread() {
-  if (active_thread_count_ >= max_thread_count_) return false;
+void DeviceReader::ActivateThread() {
+  if (active_thread_count_ >= max_thread_count_) return;
   const std::scoped_lock lock(threads_mutex_);
-  if (is_stopped_ || active_thread_count_ >= max_thread_count_) return false;
+  if (is_stopped_ || active_thread_count_ >= max_thread_count_) return;
   // Only this function raises the count.
   if (active_thread_count_ >= threads_.size()) {
-    if (Clock::now() < next_thread_start_time_) return false;
+    if (Clock::now() < next_thread_start_time_) return;
     Result<std::jthread> thread = StartThread([this] { RunThread(); });
     if (!thread) {
       next_thread_start_time_ = Clock::now() + kThreadRetryDelay;
-      return false;
+      return;
     }
     threads_.push_back(*std::move(thread));
   }
   ++active_thread_count_;
   activations_.release();
-  return true;
 }
 
 void DeviceReader::RunThread() {
@@ -291,14 +273,7 @@ void DeviceReader::RunThread() {
   }
 }
 
-Bytes DeviceReader::TakeDeferredQuery() {
-  const std::scoped_lock lock(queue_mutex_);
-  return std::exchange(deferred_query_, {});
-}
-
 void DeviceReader::ReadWhileActive(const MutableBytes& buffer) {
-  const Bytes deferred_query = TakeDeferredQuery();
-  if (!deferred_query.empty()) AnswerQuery(deferred_query.view(), /*is_event_loop=*/false);
   thread_local BusyWaiter busy_waiter;
   const auto has_request = [this] { return WaitUntilReadable(device_, /*timeout_ms=*/0); };
   for (int read_count = 1; !is_stopped_ && error_number_ == 0; ++read_count) {
@@ -312,7 +287,7 @@ void DeviceReader::ReadWhileActive(const MutableBytes& buffer) {
     if (thread_count > 1 + copying_thread_count_ &&
         active_thread_count_.compare_exchange_strong(thread_count, thread_count - 1))
       return;
-    if (!NeedsThread()) break;
+    if (!IsBusy()) break;
     WaitUntilReadable(device_, kPollTimeoutMs);
   }
   if (--active_thread_count_ == 0) WakeEventLoop();

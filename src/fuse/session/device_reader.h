@@ -17,8 +17,8 @@ namespace epochfs::fuse {
 // loop. All but the table's queries keep the kernel's order.
 //
 // The event loop reads by itself, which costs the fewest wake-ups, until concurrent callers send
-// queries at a high rate, or a query needs its caller's path, whose read can block. Then receiver
-// threads read instead: one more whenever the kernel's queue stays non-empty, and one fewer
+// queries at a high rate. Then receiver threads
+// read instead: one more whenever the kernel's queue stays non-empty, and one fewer
 // whenever it is empty. See journal/reply-table.md.
 class DeviceReader {
  public:
@@ -46,14 +46,14 @@ class DeviceReader {
   void AddMarker(Bytes marker);
 
  private:
-  enum class ReadResult : uint8_t { kNoRequest, kAnswered, kQueued, kDeferred };
+  enum class ReadResult : uint8_t { kNoRequest, kAnswered, kQueued };
   struct Marker {
     Bytes message;
     uint32_t remaining_read_count = 0;
   };
 
   ReadResult ReadRequest(const MutableBytes& buffer, bool is_event_loop);
-  // Requires a count in held_query_count_. kDeferred leaves that and the query to a new thread.
+  // Requires a count in held_query_count_.
   ReadResult AnswerQuery(std::string_view message, bool is_event_loop);
   // Returns whether the queue was empty.
   bool QueueRequest(Bytes message);
@@ -67,11 +67,9 @@ class DeviceReader {
   bool IsBusy() const { return std::chrono::steady_clock::now() < busy_end_time_.load(); }
   // How long a receiver thread polls an empty queue before it blocks or becomes inactive.
   Duration GetSpinTimeout() const;
-  bool NeedsThread() const;
   void WakeEventLoop();
-  // Returns false if no further thread is available.
-  bool ActivateThread();
-  Bytes TakeDeferredQuery();
+  // Does nothing if no further thread is available.
+  void ActivateThread();
   void RunThread();
   void ReadWhileActive(const MutableBytes& buffer);
   void CheckThreadProgress();
@@ -99,7 +97,6 @@ class DeviceReader {
   std::atomic<uint64_t> thread_read_count_ = 0;
   std::atomic<uint32_t> held_query_count_ = 0;  // Read, but neither answered nor queued.
   std::atomic<int> error_number_ = 0;
-  std::atomic<std::chrono::steady_clock::time_point> path_reads_end_time_;
 
   std::atomic<pid_t> last_large_read_thread_id_ = 0;
   std::atomic<std::chrono::steady_clock::time_point> last_large_read_time_;  // Of a new caller.
@@ -108,7 +105,6 @@ class DeviceReader {
 
   AdaptiveMutex queue_mutex_;
   std::vector<Bytes> queue_;
-  Bytes deferred_query_;
 
   std::atomic<bool> is_stopped_ = false;
   std::atomic<uint32_t> active_thread_count_ = 0;

@@ -183,19 +183,9 @@ TEST_F(ReplyTableTest, LookupCountOutlivesTheRowAndTakingItEndsTheHits) {
 
 TEST_F(ReplyTableTest, OutdatedTimesAnswerOnlyACallThatDoesNotReturnThem) {
   StoreInode(kDirectory, S_IFDIR | 0755, /*is_exact=*/false);
-  const auto is_hit = [&](std::string_view path, const ReplyTable::CallerState& state = {}) {
-    EnableCaller(state);
-    query_.stat_path = path;
-    return FindReply(FUSE_GETATTR, kDirectory) == kHit;
-  };
-  EXPECT_TRUE(is_hit("directory/file"));
-  EXPECT_TRUE(is_hit("directory/unknown/name"));
-  for (const char* path : {"", "directory", "directory/", "directory/.", "directory/a/..", "a/b"})
-    EXPECT_FALSE(is_hit(path)) << "path=" << path;
-  EXPECT_FALSE(is_hit("directory/link", {.may_have_followed_symlink = true}));
-  EXPECT_FALSE(is_hit("directory/moved", {.found_directory_name = "moved"}));
+  EXPECT_EQ(FindReply(FUSE_GETATTR, kDirectory), kNeedsSystemCall);
   query_.is_permission_check = true;
-  EXPECT_TRUE(is_hit(""));
+  EXPECT_EQ(FindReply(FUSE_GETATTR, kDirectory), kHit);
 }
 
 }  // namespace
