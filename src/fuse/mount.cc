@@ -139,7 +139,12 @@ Task<Status> ServeMount(SystemRuntime& runtime, Client& client, MountOptions opt
     LOG(kWarning, "a killed mount may hang, because its watchdog cannot start: {}",
         started.error().message);
   }
-  if (mount.has_write_privileges) mount.directory_timeouts.Enable();
+  if (mount.has_write_privileges) {
+    mount.directory_timeouts.Enable();
+    auto scheduler = fuse::ThreadScheduler::Create(mount.session.device());
+    if (!scheduler) LOG(kInfo, "path walks are slower, because {}", scheduler.error().message);
+    mount.colocation.Enable(std::move(scheduler).value_or(nullptr));
+  }
   options.on_mounted();
   if (const auto last_mount = fuse::ReadFileIdentity(mount_points.back());
       last_mount && last_mount->device != mount.device)

@@ -37,7 +37,7 @@ using UnsentReplyGuard = std::unique_ptr<std::atomic<uint32_t>, CountDecrementer
 struct TableReply {
   fuse_out_header header{};
   std::array<char, 256> body;
-  BytesList data;           // Replaces `body` for a read.
+  BytesList data;  // Replaces `body` for a read.
   UnsentReplyGuard unsent_guard;
 };
 

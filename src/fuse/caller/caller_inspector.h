@@ -58,11 +58,13 @@ class CallerInspector {
   // Returns RLIMIT_FSIZE.
   virtual std::optional<uint64_t> ReadFileSizeLimit(pid_t thread_id) = 0;
 
-  // The next five block while the thread is in execve, which can wait for this mount. The event
+  // The next six block while the thread is in execve, which can wait for this mount. The event
   // loop may use them only for its own threads, and for one whose call waits for an unanswered
   // request other than a flush. For any other, see ReadBlockedCall.
   // Returns whether the thread waits for the lock or the writeback of a page.
   virtual bool IsBlockedOnPage(pid_t thread_id) = 0;
+  // Returns the core on which the thread last ran.
+  virtual std::optional<int> ReadCore(pid_t thread_id) = 0;
   // Returns nullopt for a thread that has yet to block. The type is relative to `inode`.
   virtual std::optional<SystemCall> ReadSystemCall(pid_t thread_id, InodeId inode) = 0;
   // Returns whether the thread's kernel stack has a function whose name has one of `prefixes`,

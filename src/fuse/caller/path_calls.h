@@ -42,8 +42,8 @@ bool IsStatByPath(const SystemCall& call);
 // For a thread that is blocked in a getattr request of such a call. Returns whether the request is
 // a permission check of its path walk, or nullopt if the thread's kernel stack is unreadable.
 std::optional<bool> IsInPermissionCheck(CallerInspector& inspector, pid_t thread_id);
-// For a stat by path. Returns that path relative to `mount_point`, or an empty one unless it names no
-// other file system, whose symbolic links this mount cannot see. Can block on a page fault.
+// For a stat by path. Returns that path relative to `mount_point`, or an empty one unless it names
+// no other file system, whose symbolic links this mount cannot see. Can block on a page fault.
 std::string ReadPathInMount(CallerInspector& inspector, pid_t thread_id, const SystemCall& call,
                             const std::string& mount_point);
 

@@ -18,7 +18,8 @@ std::optional<std::string_view> ProcFileCache::ReadPrefix(Key key, Buffer& buffe
     const std::string path = fmt::format(fmt::runtime(path_format_), key.thread_id, key.descriptor);
     file = std::make_shared<FileDescriptor>(open(path.c_str(), O_RDONLY | O_CLOEXEC));
     if (!file->is_valid()) {
-      const Result<std::string> text = errno == EMFILE ? ReadProcFile(path) : MakeSystemError(errno, "open");
+      const Result<std::string> text =
+          errno == EMFILE ? ReadProcFile(path) : MakeSystemError(errno, "open");
       if (!text) return std::nullopt;
       return std::string_view(buffer.data(), text->copy(buffer.data(), buffer.size()));
     }

@@ -96,7 +96,8 @@ bool HasFrame(std::string_view stack, std::span<const std::string_view> prefixes
 // The stack of a thread that is on a CPU is empty or cut short. One that a signal or a completion
 // has woken from its wait for a reply sleeps again within microseconds. Returns nullopt without a
 // complete stack.
-std::optional<std::string_view> ReadKernelStack(ProcFileCache& stack_files, pid_t thread_id, ProcFileCache::Buffer& buffer) {
+std::optional<std::string_view> ReadKernelStack(ProcFileCache& stack_files, pid_t thread_id,
+                                                ProcFileCache::Buffer& buffer) {
   constexpr Duration kTimeout = 100ms;
   constexpr auto kEntryFrames =
       std::to_array<std::string_view>({"entry_", "asm_", "el0", "ret_from_fork"});
@@ -196,6 +197,22 @@ class ProcInspector final : public CallerInspector {
     return ReadThreadFile(thread_id, "wchan").starts_with("folio_");
   }
 
+  // The fields after the name, which can contain any character, start with the third.
+  std::optional<int> ReadCore(pid_t thread_id) override {
+    constexpr int kCoreFieldNumber = 39;
+    ProcFileCache::Buffer buffer;
+    const std::string_view text = stat_files_.ReadPrefix({thread_id}, buffer).value_or("");
+    size_t offset = text.rfind(')');
+    for (int number = 2; number < kCoreFieldNumber && offset != std::string_view::npos; ++number)
+      offset = text.find(' ', offset + 1);
+    int core = 0;
+    if (offset == std::string_view::npos ||
+        std::from_chars(text.begin() + offset + 1, text.end(), core).ec != std::errc()) {
+      return std::nullopt;
+    }
+    return core;
+  }
+
   Duration ReadCpuTime(pid_t thread_id) override {
     const std::string text = ReadThreadFile(thread_id, fmt::format("task/{}/schedstat", thread_id));
     return text.empty() ? Duration::max() : Duration(ParseNumber(text, ""));
@@ -220,8 +237,9 @@ class ProcInspector final : public CallerInspector {
   std::optional<bool> IsInKernelFunction(pid_t thread_id,
                                          std::span<const std::string_view> prefixes) override {
     ProcFileCache::Buffer buffer;
-    return ReadKernelStack(stack_files_, thread_id, buffer).transform(
-        [&](std::string_view stack) { return HasFrame(stack, prefixes); });
+    return ReadKernelStack(stack_files_, thread_id, buffer).transform([&](std::string_view stack) {
+      return HasFrame(stack, prefixes);
+    });
   }
 
   // The fdinfo of a ring or an epoll instance takes a lock that the caller may hold.
@@ -238,7 +256,8 @@ class ProcInspector final : public CallerInspector {
   std::optional<uint64_t> ReadFilePosition(pid_t thread_id, int descriptor,
                                            InodeId inode) override {
     ProcFileCache::Buffer buffer;
-    const std::string_view info = descriptor_files_.ReadPrefix({thread_id, descriptor}, buffer).value_or("");
+    const std::string_view info =
+        descriptor_files_.ReadPrefix({thread_id, descriptor}, buffer).value_or("");
     if (!info.contains(fmt::format("\nino:\t{}\n", ToInteger(inode)))) return std::nullopt;
     return ParseNumber(info, "pos:");
   }
@@ -273,6 +292,7 @@ class ProcInspector final : public CallerInspector {
   SystemCall ParseSystemCall(std::string_view text, pid_t thread_id, InodeId inode);
 
   ProcFileCache system_call_files_{"/proc/{0}/syscall"};
+  ProcFileCache stat_files_{"/proc/{0}/task/{0}/stat"};
   ProcFileCache stack_files_{"/proc/{0}/stack"};
   ProcFileCache descriptor_files_{"/proc/{0}/fdinfo/{1}"};
 };

@@ -30,7 +30,7 @@ class LookupHistory {
     uint64_t node_id = 0;  // 0 if the name is missing or a directory.
     InodeId inode{};       // Of any type. 0 if the name is missing.
     uint64_t name_change_count = 0;
-    uint64_t start_sequence = 0;  // Of ReportedAttributes.
+    uint64_t start_sequence = 0;   // Of ReportedAttributes.
     bool follows_restart = false;  // Of its thread, before the first of repeated lookups.
   };
 

@@ -77,7 +77,8 @@ struct MountState {
   ReplyTable reply_table;
   TableResponder table_responder{reply_table, GetProcInspector()};
   DirectoryGate directory_gate{runtime};
-  RequestDispatcher dispatcher{runtime,
+  CallerColocation colocation{GetProcInspector()};
+  RequestDispatcher dispatcher{runtime, colocation,
                                [this](InodeId inode) { return directory_gate.IsContended(inode); },
                                &table_responder};
   // A thread may be blocked on a page of this mount until `session` is destroyed.
@@ -110,7 +111,7 @@ struct MountState {
   DirectoryTimeouts directory_timeouts{callers, client, reply_table,
                                        [this] { ApplyAllHits(*this); }};
   ProcMappingScanner mapping_scanner{runtime};
-  HiddenConnection hidden_connection{runtime, *this, session};
+  HiddenConnection hidden_connection{runtime, *this, session, colocation};
   PageCache page_cache{runtime,
                        client,
                        hidden_connection,

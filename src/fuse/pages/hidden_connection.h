@@ -23,8 +23,12 @@ class HiddenConnection final : public KernelChannel {
   // A read through such a handle fails, unless it has this flag. It then gets an empty reply.
   static constexpr int kEndOfFileFlag = O_NOATIME;
 
-  HiddenConnection(SystemRuntime& runtime, MountState& mount, const KernelSession& visible_session)
-      : runtime_(runtime), visible_session_(visible_session), session_(dispatcher_, mount) {}
+  HiddenConnection(SystemRuntime& runtime, MountState& mount, const KernelSession& visible_session,
+                   CallerColocation& colocation)
+      : runtime_(runtime),
+        visible_session_(visible_session),
+        dispatcher_(runtime, colocation, /*is_contended=*/nullptr),
+        session_(dispatcher_, mount) {}
 
   // `operations` must handle open, read, write, fsync, release and retrieve_reply.
   Status Mount(fuse_lowlevel_ops operations, const KernelFeatures& features);
@@ -66,7 +70,7 @@ class HiddenConnection final : public KernelChannel {
   bool writes_back_copies_ = false;
   bool is_passthrough_refused_ = false;
   FileDescriptor root_;  // Is closed after the session, so that its unmount waits for no request.
-  RequestDispatcher dispatcher_{runtime_, /*is_contended=*/nullptr};
+  RequestDispatcher dispatcher_;
   KernelSession session_;
   uint64_t last_node_id_ = FUSE_ROOT_ID;
   std::vector<InodeIds> unused_inodes_;

@@ -54,25 +54,23 @@ bool WaitUntilReadable(int device, int timeout_ms) {
 }
 
 // The write fails only after the connection's end.
-void WriteReply(int device, TableReply& reply) {
-  if (reply.data.empty()) {
-    std::ignore = write(device, &reply, reply.header.len);
-    return;
-  }
+ssize_t WriteReply(int device, TableReply& reply) {
+  if (reply.data.empty()) return write(device, &reply, reply.header.len);
   IoVectors parts = ToIoVectors(reply.data);
   parts.insert(parts.begin(), {.iov_base = &reply.header, .iov_len = sizeof(reply.header)});
-  std::ignore = writev(device, parts.data(), static_cast<int>(parts.size()));
+  return writev(device, parts.data(), static_cast<int>(parts.size()));
 }
 
 }  // namespace
 
 DeviceReader::DeviceReader(SystemRuntime& runtime, int device, KernelNode root,
-                           TableResponder* responder)
+                           TableResponder* responder, CallerColocation& colocation)
     : runtime_(runtime),
       device_(device),
       root_(root),
       responder_(responder),
       max_thread_count_(GetMaxThreadCount()),
+      colocation_(colocation),
       buffer_(GetMaxMessageSize()) {}
 
 DeviceReader::~DeviceReader() {
@@ -87,6 +85,7 @@ Task<> DeviceReader::WaitForRequests() {
     co_await runtime_.Sleep(0s);  // The event loop first handles its other input.
     co_return;
   }
+  if (responder_ != nullptr) colocation_.PrepareToBlock();
   if (has_active_thread && !progress_timer_.is_armed()) {
     runtime_.StartTimer(progress_timer_, runtime_.GetDeadline(kProgressCheckInterval),
                         [this] { CheckThreadProgress(); });
@@ -157,14 +156,17 @@ DeviceReader::ReadResult DeviceReader::ReadRequest(const MutableBytes& buffer, b
   do {  // ENOENT is for a request that an interrupt has ended.
     size = read(device_, buffer.data(), buffer.size());
   } while (size < 0 && (errno == EINTR || errno == ENOENT));
+  const bool may_colocate = is_event_loop && responder_ != nullptr;
   if (size < 0) {
     if (errno != EAGAIN) error_number_ = errno;
+    if (may_colocate) colocation_.RecordEmptyQueue();
     if (QueueDueMarkers()) WakeEventLoop();
     return ReadResult::kNoRequest;
   }
   auto& header = *reinterpret_cast<fuse_in_header*>(buffer.data());
   TranslateRoot(header, root_);
   const std::string_view message(buffer.data(), size);
+  if (may_colocate) colocation_.RecordRequest(static_cast<pid_t>(header.pid));
   if (!is_event_loop) thread_read_count_.fetch_add(1, std::memory_order_relaxed);
   const bool is_query = responder_ != nullptr && TableResponder::IsQuery(message);
   if (is_query) {
@@ -189,7 +191,9 @@ DeviceReader::ReadResult DeviceReader::AnswerQuery(std::string_view message, boo
   --held_query_count_;
   if (is_first && !is_event_loop) WakeEventLoop();
   if (!is_hit) return ReadResult::kQueued;
-  WriteReply(device_, reply);
+  const auto write_reply = [&] { return WriteReply(device_, reply); };
+  if (is_event_loop && header.opcode != FUSE_READ) colocation_.PrepareWalkReply();
+  std::ignore = is_event_loop ? colocation_.WriteReply(write_reply) : write_reply();
   if (reply.header.len >= kMinLargeReadSize) RecordLargeRead(static_cast<pid_t>(header.pid));
   return ReadResult::kAnswered;
 }

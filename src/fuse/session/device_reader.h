@@ -9,6 +9,7 @@
 #include "base/adaptive_mutex.h"
 #include "base/bytes.h"
 #include "fuse/cache/table_responder.h"
+#include "fuse/session/caller_colocation.h"
 #include "runtime/system_runtime.h"
 
 namespace epochfs::fuse {
@@ -28,8 +29,10 @@ class DeviceReader {
     int error_number = 0;         // ENODEV once the file system is unmounted.
   };
 
-  // `device` is non-blocking. In requests, `root` replaces FUSE_ROOT_ID. `responder` may be null.
-  DeviceReader(SystemRuntime& runtime, int device, KernelNode root, TableResponder* responder);
+  // `device` is non-blocking. In requests, `root` replaces FUSE_ROOT_ID. `responder` is null for
+  // the hidden connection.
+  DeviceReader(SystemRuntime& runtime, int device, KernelNode root, TableResponder* responder,
+               CallerColocation& colocation);
   DeviceReader(const DeviceReader&) = delete;
   ~DeviceReader();
 
@@ -81,6 +84,7 @@ class DeviceReader {
   const uint32_t max_thread_count_;
 
   // For the event loop.
+  CallerColocation& colocation_;
   MutableBytes buffer_;
   std::unique_ptr<DescriptorWatcher> watcher_;
   const std::shared_ptr<Condition> wake_up_ = std::make_shared<Condition>();

@@ -159,6 +159,8 @@ ssize_t KernelSession::WriteMessage(int descriptor, iovec* parts, int part_count
       self.QueueReply({parts, parts + part_count}, *std::move(data));
       return header.len;
     }
+    return self.dispatcher_.colocation().WriteReply(
+        [&] { return writev(descriptor, parts, part_count); });
   }
   return writev(descriptor, parts, part_count);
 }

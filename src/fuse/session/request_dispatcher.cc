@@ -70,7 +70,7 @@ std::optional<uint32_t> GetThreadRank(const fuse_in_header& header) {
 
 Task<Status> RequestDispatcher::ServeRequests(fuse_session* session, KernelNode root) {
   session_ = session;
-  reader_.emplace(runtime_, fuse_session_fd(session_), root, responder_);
+  reader_.emplace(runtime_, fuse_session_fd(session_), root, responder_, colocation_);
   const absl::Cleanup stop_watching = [this] { reader_->StopWatching(); };
   while (true) {
     if (queue_.empty()) {

@@ -23,9 +23,12 @@ class RequestDispatcher {
  public:
   // The requests on a directory for which `is_contended` holds are a flow of their own, without a
   // limit, because their threads may hold its lock. If it is null, no request is queued.
-  RequestDispatcher(SystemRuntime& runtime, std::function<bool(InodeId)> is_contended,
-                    TableResponder* responder = nullptr)
-      : runtime_(runtime), is_contended_(std::move(is_contended)), responder_(responder) {}
+  RequestDispatcher(SystemRuntime& runtime, CallerColocation& colocation,
+                    std::function<bool(InodeId)> is_contended, TableResponder* responder = nullptr)
+      : runtime_(runtime),
+        colocation_(colocation),
+        is_contended_(std::move(is_contended)),
+        responder_(responder) {}
 
   // `handler` runs between the receipt of requests and the start of the queued ones.
   // Its argument tells whether the event loop has answered requests from the ReplyTable.
@@ -48,6 +51,7 @@ class RequestDispatcher {
   Bytes ShareRequestData(std::string_view data) const;
   // How long the last queued request waited.
   Duration queue_delay() const { return queue_delay_; }
+  CallerColocation& colocation() { return colocation_; }
 
  private:
   void RouteRequest(Bytes message, TimePoint now);
@@ -55,6 +59,7 @@ class RequestDispatcher {
   pid_t GetProcessId(pid_t thread_id);
 
   SystemRuntime& runtime_;
+  CallerColocation& colocation_;
   std::function<bool(InodeId)> is_contended_;
   TableResponder* responder_;
   std::function<void(bool)> batch_handler_;

@@ -20,7 +20,7 @@ class DeviceReaderTest : public testing::Test {
     EXPECT_EQ(socketpair(AF_UNIX, SOCK_SEQPACKET | SOCK_NONBLOCK, 0, sockets.data()), 0);
     kernel_ = FileDescriptor(sockets[0]);
     device_ = FileDescriptor(sockets[1]);
-    reader_.emplace(*runtime_, device_.get(), FUSE_ROOT_ID, /*responder=*/nullptr);
+    reader_.emplace(*runtime_, device_.get(), FUSE_ROOT_ID, /*responder=*/nullptr, colocation_);
   }
 
   void SendRequest(uint32_t opcode) {
@@ -40,6 +40,7 @@ class DeviceReaderTest : public testing::Test {
   const std::unique_ptr<SystemRuntime> runtime_ = SystemRuntime::Create();
   FileDescriptor kernel_;
   FileDescriptor device_;
+  CallerColocation colocation_{GetProcInspector()};
   std::optional<DeviceReader> reader_;
 };
 

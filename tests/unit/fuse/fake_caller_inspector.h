@@ -39,6 +39,7 @@ class FakeCallerInspector final : public CallerInspector {
     bool is_blocked_on_page = false;
     Duration cpu_time{};
     pid_t process_id = -1;
+    std::optional<int> core = 0;
     uint64_t file_size_limit = UINT64_MAX;
     std::map<int, uint64_t> file_positions;  // By descriptor, for any inode.
     std::optional<IoUringQueues> queues = IoUringQueues();
@@ -61,6 +62,7 @@ class FakeCallerInspector final : public CallerInspector {
   bool IsBlockedOnPage(pid_t thread_id) override {
     return LockThread(thread_id).is_blocked_on_page;
   }
+  std::optional<int> ReadCore(pid_t thread_id) override { return LockThread(thread_id).core; }
   Duration ReadCpuTime(pid_t thread_id) override { return threads_[thread_id].cpu_time; }
   bool HasFatalSignalPending(pid_t /*thread_id*/) override { return false; }
   std::optional<uint64_t> ReadFileSizeLimit(pid_t thread_id) override {

@@ -1,0 +1,75 @@
+#include "fuse/session/thread_scheduler.h"
+
+#include <gtest/gtest.h>
+#include <sched.h>
+#include <sys/eventfd.h>
+
+#include <thread>
+
+#include "base/file_descriptor.h"
+#include "fuse/caller/caller_inspector.h"
+
+namespace epochfs::fuse {
+namespace {
+
+class ThreadSchedulerTest : public testing::Test {
+ protected:
+  void SetUp() override {
+    scheduler_ = ThreadScheduler::Create(device_.get()).value_or(nullptr);
+    if (!scheduler_ || !scheduler_->MayLowerPriority())
+      GTEST_SKIP() << "it requires CAP_SYS_NICE and SCHED_OTHER";
+  }
+
+  static void WaitForNormalPriority() {
+    while (sched_getscheduler(0) != SCHED_OTHER) std::this_thread::sleep_for(1ms);
+  }
+
+  const FileDescriptor device_{eventfd(0, EFD_CLOEXEC)};
+  std::unique_ptr<ThreadScheduler> scheduler_;
+};
+
+TEST_F(ThreadSchedulerTest, RestoresThePriorityAfterEachFunction) {
+  // The timeout can precede the function.
+  for (int policy = SCHED_OTHER; policy != SCHED_IDLE;) {
+    scheduler_->RunAtIdlePriority([&] { policy = sched_getscheduler(0); });
+    ASSERT_EQ(sched_getscheduler(0), SCHED_OTHER);
+  }
+}
+
+TEST_F(ThreadSchedulerTest, TimeoutRestoresThePriorityAlsoAfterTheTimerHasStopped) {
+  scheduler_->RunAtIdlePriority(WaitForNormalPriority);
+  scheduler_->StopTimer();
+  scheduler_->RunAtIdlePriority(WaitForNormalPriority);
+  std::this_thread::sleep_for(5 * ThreadScheduler::kIdlePriorityTimeout);
+  scheduler_->RunAtIdlePriority(WaitForNormalPriority);
+}
+
+TEST_F(ThreadSchedulerTest, ReportsARequestThatWaitsAtTheTimeout) {
+  ASSERT_EQ(eventfd_write(device_.get(), 1), 0);
+  EXPECT_TRUE(scheduler_->RunAtIdlePriority(WaitForNormalPriority));
+}
+
+TEST_F(ThreadSchedulerTest, MoveKeepsTheAffinityMask) {
+  cpu_set_t cores_before{};
+  cpu_set_t cores_after{};
+  ASSERT_EQ(sched_getaffinity(0, sizeof(cores_before), &cores_before), 0);
+  EXPECT_TRUE(scheduler_->MoveToCore(scheduler_->GetCore()));
+  EXPECT_FALSE(scheduler_->MoveToCore(CPU_SETSIZE));
+  ASSERT_EQ(sched_getaffinity(0, sizeof(cores_after), &cores_after), 0);
+  EXPECT_TRUE(CPU_EQUAL(&cores_before, &cores_after));
+}
+
+TEST(ReadCoreTest, SkipsAnyNameOfTheThread) {
+  std::jthread([] {
+    const int core = sched_getcpu();
+    cpu_set_t cores{};
+    CPU_SET(core, &cores);
+    ASSERT_EQ(sched_setaffinity(0, sizeof(cores), &cores), 0);
+    pthread_setname_np(pthread_self(), "a) R 1 2 (b");
+    EXPECT_EQ(GetProcInspector().ReadCore(gettid()), core);
+  }).join();
+  EXPECT_EQ(GetProcInspector().ReadCore(/*thread_id=*/0), std::nullopt);
+}
+
+}  // namespace
+}  // namespace epochfs::fuse
