@@ -4,6 +4,7 @@
 
 #include "client/sessions/shard_sessions.h"
 #include "protocol/limits.h"
+#include "protocol/takeover_methods.h"
 #include "runtime/backoff.h"
 
 namespace epochfs {
@@ -21,6 +22,16 @@ constexpr Duration kSlowCallInterval = 500ms;
 constexpr Duration kMinReportedDelay = 100ms;
 constexpr Duration kMaxCallDeferral = 5ms;
 constexpr Duration kIdleTimeout = 60s;
+// A session that was used this recently before its successor serves is opened again at once.
+constexpr Duration kRecentUseDuration = 1s;
+// After a random time between this and twice this, a client contacts a successor itself, in case
+// the other shards cannot reach that.
+constexpr Duration kMinProxyTimeout = 2500ms;
+// It does so this long before the end of its lease at the latest, so that it is not evicted.
+constexpr Duration kProxyLeaseMargin = 1s;
+// Calls are late after a takeover because of the takeover itself, so a successor gets no probe for
+// this long after it has answered the proxy, and after it has opened the session in that time.
+constexpr Duration kSuccessorProbeDelay = 1500ms;
 constexpr Duration kMinRetryDelay = 5ms;
 constexpr Duration kMaxRetryDelay = 500ms;
 // The rates of two hosts' clocks differ by at most 1 / kClockDriftDivisor.
@@ -126,6 +137,12 @@ std::optional<std::tuple<bool, bool, uint64_t>> ShardSession::GetHomeRank() cons
                     server.address() == follower.poll_source(), random_rank_);
 }
 
+bool ShardSession::CanProxy(const std::string& server_name) const {
+  const std::string& name = context_.map_follower.map().FindShard(shard_id_)->active().name();
+  return !IsWaitingForSuccessor() && name != server_name &&
+         !context_.silence_reporter.IsSilent(name);
+}
+
 void ShardSession::AddRenewal(pb::PollSessionRequest& poll) {
   if (session_id_ == 0 || !CanBePassive() || !lease_.TryStartForwardedRenewal()) return;
   pb::LeaseRenewal& renewal = *poll.add_renewals();
@@ -143,14 +160,66 @@ void ShardSession::HandleMapChange() {
   const pb::ShardAssignment* assignment = context_.map_follower.map().FindShard(shard_id_);
   if (assignment == nullptr || assignment->takeover_epoch() == takeover_epoch_) return;
   takeover_epoch_ = assignment->takeover_epoch();
+  successor_wait_.Cancel();
+  if (session_id_ != 0 && !should_close_) successor_wait_.Spawn(WaitForSuccessor());
   server_calls_.CancelAll();
   state_changed_.NotifyAll();
+}
+
+Task<> ShardSession::WaitForSuccessor() {
+  Runtime& runtime = context_.runtime;
+  proxy_deadline_ = std::min(
+      runtime.GetDeadline(kMinProxyTimeout + Duration(random_rank_ % kMinProxyTimeout.count())),
+      lease_.expiry() - kProxyLeaseMargin);
+  co_await runtime.WaitForIdle();  // The same map may have takeovers of the other sessions' shards.
+  if (co_await CallProxy(/*ended_session_id=*/0) && session_id_ != 0) {
+    first_probe_time_ = runtime.GetDeadline(kSuccessorProbeDelay);
+    ended_session_id_ = session_id_;
+    EndSession();
+  }
+  state_changed_.NotifyAll();
+}
+
+Task<bool> ShardSession::CallProxy(uint64_t ended_session_id) {
+  Runtime& runtime = context_.runtime;
+  pb::WaitForSuccessorRequest request;
+  request.set_target_shard(ToInteger(shard_id_));
+  request.set_ended_session_id(ended_session_id);
+  const auto call_until_complete = [&]() -> Task<bool> {
+    for (Backoff backoff(runtime, kMinRetryDelay, kMaxRetryDelay);;) {
+      ShardSession* const proxy = sessions_.FindProxySession(
+          context_.map_follower.map().FindShard(shard_id_)->active().name());
+      if (proxy == nullptr) co_return false;
+      request.set_shard(ToInteger(proxy->shard_id_));
+      request.set_takeover_epoch(takeover_epoch_);
+      pb::WaitForSuccessorResponse response;
+      const Status status =
+          co_await proxy->CallServer(metadata_methods::kWaitForSuccessor, request, response,
+                                     2 * metadata_methods::kMaxSuccessorWait);
+      if (status && response.is_complete()) co_return true;
+      if (status) continue;
+      if (status.error().code != ErrorCode::kWrongServer) co_return false;
+      co_await backoff.Wait();
+    }
+  };
+  const Duration timeout = proxy_deadline_ - runtime.GetTime();
+  if (timeout <= 0s) co_return false;
+  co_return (co_await runtime.RunWithTimeout(call_until_complete(), timeout)).value_or(false);
+}
+
+Task<bool> ShardSession::TryCloseThroughProxy() {
+  const uint64_t session_id = std::exchange(ended_session_id_, 0);
+  if (session_id == 0 || should_close_ || !IsUnusedFor(kRecentUseDuration)) co_return false;
+  const auto wait_until_needed = [this]() -> Task<> { co_await session_needed_.Wait(); };
+  co_return (co_await RunUntil(CallProxy(session_id), wait_until_needed())).value_or(false);
 }
 
 Task<> ShardSession::Close() {
   should_close_ = true;
   confirmation_.Cancel();
   scheduled_confirmation_.Cancel();
+  successor_wait_.Cancel();
+  session_needed_.NotifyAll();
   server_calls_.CancelAll();
   co_await lifecycle_.Join();
 }
@@ -181,6 +250,7 @@ Task<Result<CallStamp>> ShardSession::CallUntilAnswered(
     if (lifecycle_.empty()) lifecycle_.Spawn(RunLifecycle());
     while (session_id_ == 0) {
       CO_RETURN_IF_ERROR(open_status_);
+      session_needed_.NotifyAll();
       co_await state_changed_.Wait();
     }
     const Status status =
@@ -240,7 +310,8 @@ Task<Status> ShardSession::CallServer(const MethodInfo& method, const Message& r
         "shard={} does not exist", shard_id_);
   }
   std::optional<Status> status;
-  if (const Address& address = assignment->active().address(); !address.empty()) {
+  if (const Address& address = assignment->active().address();
+      !address.empty() && !IsWaitingForSuccessor()) {
     const bool is_urgent = method.priority == Priority::kUrgent;
     // The keepalives beside an overdue poll need its connection.
     const bool is_poll = method.id == metadata_methods::kPollSession.id;
@@ -340,7 +411,8 @@ bool ShardSession::HasDelayedStreamRequest() const {
 void ShardSession::SuspectServer() {
   // A paused server may also be this client's map relay, which would hide the failover.
   context_.map_follower.Refresh();
-  context_.silence_reporter.CheckShard(shard_id_, last_call_duration_);
+  if (!IsWaitingForSuccessor() && context_.runtime.GetTime() >= first_probe_time_)
+    context_.silence_reporter.CheckShard(shard_id_, last_call_duration_);
 }
 
 void ShardSession::WatchOldestCall() {
@@ -369,7 +441,7 @@ Task<> ShardSession::RunLifecycle() {
       sender.Spawn(SendReleases());
       co_await PollWhileNeeded();
     }
-    is_closed = session_id_ != 0 && co_await TryClose();
+    is_closed = co_await (session_id_ != 0 ? TryClose() : TryCloseThroughProxy());
   }
 }
 
@@ -405,6 +477,9 @@ Task<Status> ShardSession::Open() {
     }
     if (status) {
       ApplyResponseHeader(response.header(), send_time);
+      successor_wait_.Cancel();  // It concerns an earlier session.
+      if (send_time < first_probe_time_)
+        first_probe_time_ = context_.runtime.GetDeadline(kSuccessorProbeDelay);
       session_id_ = response.session_id();
       writer_ = WriterConfirmation(response.takeover_epoch());
       rollback_count_ = response.rollback_count();
@@ -545,9 +620,10 @@ void ShardSession::EndSession() {
   state_changed_.NotifyAll();
 }
 
-bool ShardSession::IsIdle() const {
-  return calls_.GetOldestCall() == 0 &&
-         context_.runtime.GetTime() > last_use_time_ + kIdleTimeout &&
+bool ShardSession::IsIdle() const { return IsUnusedFor(kIdleTimeout); }
+
+bool ShardSession::IsUnusedFor(Duration duration) const {
+  return calls_.GetOldestCall() == 0 && context_.runtime.GetTime() > last_use_time_ + duration &&
          !observer_.IsSessionNeeded(shard_id_);
 }
 

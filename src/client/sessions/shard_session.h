@@ -55,6 +55,9 @@ struct Reply {
 //
 // The polls of the instance's home session also renew the leases of its other sessions. Those are
 // passive: their polls only wait for revocations, unless a renewal is overdue.
+//
+// After a takeover, it waits at another shard until the successor serves. If the instance does not
+// need the session then, that shard closes it. See proto/takeover.proto.
 class ShardSession {
  public:
   ShardSession(InstanceContext& context, ShardSessions& sessions, ShardId shard_id,
@@ -99,6 +102,8 @@ class ShardSession {
   TimePoint lease_expiry() const { return lease_.expiry(); }
   // The open session with the lowest rank is the home session. Returns nullopt unless it is open.
   std::optional<std::tuple<bool, bool, uint64_t>> GetHomeRank() const;
+  // Returns whether the session's shard seems to serve, on another server than `server_name`.
+  bool CanProxy(const std::string& server_name) const;
   // Adds a renewal to the home session's `poll`, if one is due and the session can be passive.
   void AddRenewal(pb::PollSessionRequest& poll);
   void ApplyRenewal(const pb::LeaseRenewal& renewal);
@@ -161,6 +166,16 @@ class ShardSession {
   // Asks whether the grants are recorded just before they would lapse, unless a response shows it.
   Task<> ConfirmWriterBeforeExpiry();
 
+  // Sends kWaitForSuccessor through other sessions until it is complete. Returns false if the
+  // instance must contact the successor itself.
+  Task<bool> CallProxy(uint64_t ended_session_id);
+  // Ends the session of the previous writer once the successor serves.
+  Task<> WaitForSuccessor();
+  // True while no request may be sent to the shard.
+  bool IsWaitingForSuccessor() const { return session_id_ != 0 && !successor_wait_.empty(); }
+  // Returns true if WaitForSuccessor has ended the session, and the successor has removed it.
+  Task<bool> TryCloseThroughProxy();
+
   Task<> RunLifecycle();
   Task<Status> Open();
   Task<> PollWhileNeeded();
@@ -179,6 +194,7 @@ class ShardSession {
   Task<bool> TryClose();
   void EndSession();
   bool IsIdle() const;
+  bool IsUnusedFor(Duration duration) const;
 
   InstanceContext& context_;
   ShardSessions& sessions_;
@@ -186,6 +202,9 @@ class ShardSession {
   SessionObserver& observer_;
   uint64_t session_id_ = 0;  // 0 while there is no usable session.
   uint64_t takeover_epoch_ = 0;
+  uint64_t ended_session_id_ = 0;  // From the end of WaitForSuccessor until TryCloseThroughProxy.
+  TimePoint proxy_deadline_;
+  TimePoint first_probe_time_ = TimePoint::min();
   WriterConfirmation writer_;
   uint64_t failed_confirmation_count_ = 0;
   // Only during `use_cache`. A call may take effect at its start, however late it is confirmed.
@@ -215,12 +234,14 @@ class ShardSession {
   CallTracker calls_;
   ReleaseQueue releases_;
   Condition state_changed_;  // The session id or the server.
+  Condition session_needed_;
   Condition request_answered_;
   Condition deferred_calls_;
   Timer slow_call_timer_;
   Duration last_call_duration_ = Duration::max();  // Of the last call that succeeded.
   CancellationGroup server_calls_;
   TaskScope lifecycle_;
+  TaskScope successor_wait_;
   TaskScope confirmation_;
   TaskScope scheduled_confirmation_;
 };

@@ -35,14 +35,25 @@ Task<> ShardSessions::CloseAll() {
   co_await scope.Join();
 }
 
-const ShardSession* ShardSessions::FindHomeSession() const {
-  const ShardSession* home_session = nullptr;
+ShardSession* ShardSessions::FindLowestRank(
+    absl::FunctionRef<bool(const ShardSession&)> is_eligible) const {
+  ShardSession* best_session = nullptr;
   for (const auto& [shard_id, session] : sessions_) {
     const auto rank = session->GetHomeRank();
-    if (rank && (home_session == nullptr || rank < home_session->GetHomeRank()))
-      home_session = session.get();
+    if (rank && (best_session == nullptr || rank < best_session->GetHomeRank()) &&
+        is_eligible(*session)) {
+      best_session = session.get();
+    }
   }
-  return home_session;
+  return best_session;
+}
+
+const ShardSession* ShardSessions::FindHomeSession() const {
+  return FindLowestRank([](const ShardSession&) { return true; });
+}
+
+ShardSession* ShardSessions::FindProxySession(const std::string& server_name) const {
+  return FindLowestRank([&](const ShardSession& session) { return session.CanProxy(server_name); });
 }
 
 void ShardSessions::AddRenewals(const ShardSession& home_session, pb::PollSessionRequest& poll) {

@@ -23,12 +23,16 @@ class ShardSessions {
 
   // Returns the session whose polls renew the leases of the others, or nullptr if none is open.
   const ShardSession* FindHomeSession() const;
+  // Returns the open session with the lowest home rank that can be a proxy for the shard whose
+  // successor is `server_name`, or nullptr.
+  ShardSession* FindProxySession(const std::string& server_name) const;
   void AddRenewals(const ShardSession& home_session, pb::PollSessionRequest& poll);
   void ApplyRenewals(const pb::PollSessionResponse& response);
   // See pb::ResponseHeader::all_writers_age_ns.
   void ApplyConfirmationOfAllWriters(TimePoint confirmed_time, uint64_t last_takeover_epoch);
 
  private:
+  ShardSession* FindLowestRank(absl::FunctionRef<bool(const ShardSession&)> is_eligible) const;
   void HandleMapChange(const MapChange& change);
 
   InstanceContext& context_;

@@ -3,6 +3,7 @@
 #include "metadata/peers/cross_shard_methods.h"
 #include "metadata/sessions/client_clock.h"
 #include "protocol/metadata_methods.h"
+#include "protocol/takeover_methods.h"
 #include "shard/journal/journal_rollback.h"
 
 namespace epochfs {
@@ -51,6 +52,9 @@ void SessionService::RegisterMethods(const ShardRoutes<SessionService>& routes) 
   routes.Add(metadata_methods::kCloseSession, &SessionService::CloseSession);
   routes.Add(metadata_methods::kConfirmEviction, &SessionService::ConfirmEviction);
   routes.Select(&SessionService::lease_forwarder_).Add(kRenewLeases, &LeaseForwarder::RenewLeases);
+  const auto proxy_routes = routes.Select(&SessionService::takeover_proxy_);
+  proxy_routes.Add(metadata_methods::kWaitForSuccessor, &TakeoverProxy::WaitForSuccessor);
+  proxy_routes.Add(metadata_methods::kRemoveEndedSessions, &TakeoverProxy::RemoveEndedSessions);
 }
 
 Task<Result<pb::OpenSessionResponse>> SessionService::OpenSession(

@@ -4,6 +4,7 @@
 #include "metadata/sessions/lease_forwarder.h"
 #include "metadata/sessions/request_executor.h"
 #include "metadata/sessions/session_table.h"
+#include "metadata/sessions/takeover_proxy.h"
 #include "shard/shard_router.h"
 
 namespace epochfs {
@@ -45,6 +46,7 @@ class SessionService {
   const int64_t activation_time_ns_ = shard_.runtime.GetWallTimeNs();
   const uint64_t initial_journal_offset_ = shard_.journal_manifest.end_offset();
   LeaseForwarder lease_forwarder_{shard_, sessions_};
+  TakeoverProxy takeover_proxy_{shard_, sessions_};
   Epoch last_takeover_epoch_{};  // Of any shard.
   MapFollower::Subscription subscription_;
 };

@@ -16,23 +16,22 @@ void LeaseForwarder::ForwardRenewal(const Session& session, pb::LeaseRenewal ren
   if (shard_.map().FindShard(shard_id) == nullptr) return;
   renewal.set_instance_id(ToInteger(session.instance_id()));
   Peer& peer = peers_[shard_id];
+  // Batches overlap. A wait for a slow shard's last answer would send all its clients to it.
+  if (peer.unsent_renewals.empty()) peer.senders.Spawn(SendBatch(shard_id, peer));
   peer.unsent_renewals[session.instance_id()] = std::move(renewal);
-  if (peer.sender.empty()) peer.sender.Spawn(SendBatches(shard_id, peer));
 }
 
-Task<> LeaseForwarder::SendBatches(ShardId shard_id, Peer& peer) {
-  while (!peer.unsent_renewals.empty()) {
-    co_await shard_.runtime.Sleep(kBatchDelay);
-    pb::LeaseRenewalBatch request;
-    for (auto& [instance_id, renewal] : std::exchange(peer.unsent_renewals, {}))
-      *request.add_renewals() = std::move(renewal);
-    const auto response =
-        co_await CallPeerShard(shard_, shard_id, kRenewLeases, std::move(request), kBatchTimeout);
-    if (!response) continue;
-    for (const pb::LeaseRenewal& renewal : response->renewals()) {
-      if (const SessionPointer session = sessions_.FindSession(InstanceId{renewal.instance_id()}))
-        session->confirmed_renewals[shard_id] = renewal;
-    }
+Task<> LeaseForwarder::SendBatch(ShardId shard_id, Peer& peer) {
+  co_await shard_.runtime.Sleep(kBatchDelay);
+  pb::LeaseRenewalBatch request;
+  for (auto& [instance_id, renewal] : std::exchange(peer.unsent_renewals, {}))
+    *request.add_renewals() = std::move(renewal);
+  const auto response =
+      co_await CallPeerShard(shard_, shard_id, kRenewLeases, std::move(request), kBatchTimeout);
+  if (!response) co_return;
+  for (const pb::LeaseRenewal& renewal : response->renewals()) {
+    if (const SessionPointer session = sessions_.FindSession(InstanceId{renewal.instance_id()}))
+      session->confirmed_renewals[shard_id] = renewal;
   }
 }
 

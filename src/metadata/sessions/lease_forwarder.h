@@ -27,10 +27,10 @@ class LeaseForwarder {
  private:
   struct Peer {
     absl::btree_map<InstanceId, pb::LeaseRenewal> unsent_renewals;
-    TaskScope sender;
+    TaskScope senders;
   };
 
-  Task<> SendBatches(ShardId shard_id, Peer& peer);
+  Task<> SendBatch(ShardId shard_id, Peer& peer);
   // Returns nullptr if `renewal` must be refused.
   SessionPointer FindRenewableSession(const pb::LeaseRenewal& renewal) const;
 

@@ -116,6 +116,7 @@ class SimulatedNetwork::SimulatedConnection final : public Connection {
       network_.sent_byte_counts_[&socket_->process] += buffer.size();
     }
     ++network_.write_counts_[&socket_->process];
+    ++network_.path_write_counts_[{&socket_->process, &socket_->peer->process}];
     network_.Transmit(*socket_);
     co_return {};
   }
@@ -293,6 +294,20 @@ Duration SimulatedNetwork::DrawLinkDelay(const auto& faults_by_key, const auto& 
   return delay;
 }
 
+Duration SimulatedNetwork::EnqueuePacket(const SimulatedProcess& sender,
+                                         const SimulatedProcess& receiver) {
+  const Duration now = simulator_.elapsed();
+  Duration delay{};
+  for (const auto& [process, peer] : {std::pair(&sender, &receiver), {&receiver, &sender}}) {
+    const auto entry = packet_queues_.find(process);
+    if (entry == packet_queues_.end()) continue;
+    PacketQueue& queue = entry->second;
+    queue.drain_time = std::max(queue.drain_time, now) + queue.packet_durations[peer];
+    delay += queue.drain_time - now;
+  }
+  return delay;
+}
+
 void SimulatedNetwork::Transmit(Socket& sender) {
   Socket& receiver = *sender.peer;
   if (sender.unsent_buffers.empty() || sender.is_blocked ||
@@ -308,6 +323,7 @@ void SimulatedNetwork::Transmit(Socket& sender) {
   for (const Socket* socket : {&sender, &receiver})
     arrival_time += DrawLinkDelay(link_faults_, &socket->process);
   arrival_time += DrawLinkDelay(path_faults_, std::pair(&sender.process, &receiver.process));
+  arrival_time += EnqueuePacket(sender.process, receiver.process);
   if (!receiver.received_packets.empty()) {
     arrival_time = std::max(arrival_time, receiver.received_packets.back().arrival_time);
   }

@@ -37,6 +37,12 @@ class SimulatedNetwork {
     path_faults_[{&sender, &receiver}] = faults;
   }
   void ClearPathFaults() { path_faults_.clear(); }
+  // Each write between the two processes occupies the one queue of `process` for `duration`, as on
+  // a host whose packet rate is limited.
+  void SetPacketDuration(const SimulatedProcess& process, const SimulatedProcess& peer,
+                         Duration duration) {
+    packet_queues_[&process].packet_durations[&peer] = duration;
+  }
   // A one-way partition. Connecting needs both directions.
   void Block(const SimulatedProcess& sender, const SimulatedProcess& receiver);
   void Unblock(const SimulatedProcess& sender, const SimulatedProcess& receiver);
@@ -54,6 +60,9 @@ class SimulatedNetwork {
 
   uint64_t GetSentByteCount(const SimulatedProcess& process) { return sent_byte_counts_[&process]; }
   uint64_t GetWriteCount(const SimulatedProcess& process) { return write_counts_[&process]; }
+  uint64_t GetWriteCount(const SimulatedProcess& sender, const SimulatedProcess& receiver) {
+    return path_write_counts_[{&sender, &receiver}];
+  }
   // Counts the connections that `process` has open.
   size_t GetConnectionCount(const SimulatedProcess& process) const;
 
@@ -62,12 +71,18 @@ class SimulatedNetwork {
   struct Socket;
   class SimulatedConnection;
   class SimulatedListener;
+  struct PacketQueue {
+    std::map<const SimulatedProcess*, Duration> packet_durations;  // By peer.
+    Duration drain_time{};
+  };
 
   Result<std::unique_ptr<Listener>> Listen(SimulatedProcess& process, Address address);
   Task<Result<std::unique_ptr<Connection>>> Connect(SimulatedProcess& process, Address address);
   bool CanReach(const SimulatedProcess& sender, const SimulatedProcess& receiver) const;
   // Returns 0 unless `faults_by_key` has `key`.
   Duration DrawLinkDelay(const auto& faults_by_key, const auto& key);
+  // Returns the time until a packet has passed the queues of both processes.
+  Duration EnqueuePacket(const SimulatedProcess& sender, const SimulatedProcess& receiver);
   void Transmit(Socket& sender);
   void TransmitAll();
   void DropSockets(const SimulatedProcess& process);
@@ -80,6 +95,9 @@ class SimulatedNetwork {
   std::map<const SimulatedProcess*, uint64_t> write_counts_;
   std::map<const SimulatedProcess*, LinkFaults> link_faults_;
   std::map<std::pair<const SimulatedProcess*, const SimulatedProcess*>, LinkFaults> path_faults_;
+  std::map<std::pair<const SimulatedProcess*, const SimulatedProcess*>, uint64_t>
+      path_write_counts_;
+  std::map<const SimulatedProcess*, PacketQueue> packet_queues_;
   std::map<Address, SimulatedListener*> listeners_;
   std::map<uint64_t, Socket*> open_sockets_;  // In creation order, for determinism.
   uint64_t next_socket_id_ = 0;
