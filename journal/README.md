@@ -72,6 +72,7 @@ An entry describes its own time, and the [manual](../README.md#documentation) th
 - [A shard never served again after `node accept-loss`](shard-after-accepted-loss.md)
 - [Power loss on separate machines](power-loss.md)
 - [A failover at full size](failover-at-full-size.md)
+- [The clients' herd at a successor](failover-herd.md)
 
 ## Storage nodes
 

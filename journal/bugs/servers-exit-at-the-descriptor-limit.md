@@ -24,5 +24,4 @@ map service's probes and the journal's writes continue.
 
 An independent test of it, by a model, saw 12 of 180 clients evicted at a limit of 256. A client's connection looked idle between two lease polls, was replaced, and its next one
 was refused. A connection that has carried an urgent request in the last 30 s is now never replaced (`ConnectionBetweenTwoLeaseRenewalsIsNotReplaced`). That was not enough: a shard that
-moves to a server at its bound evicted the clients that it refused. A shard now evicts nobody while its server refuses clients (`ClientThatASuccessorRefusesIsNotEvicted`). The cost
-is that a dead client's files wait as long.
+moves to a server at its bound evicted the clients that it refused. See [the fix of that](dead-client-stays-at-the-connection-bound.md).

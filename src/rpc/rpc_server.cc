@@ -27,11 +27,17 @@ constexpr size_t kMaxUnsentUrgentBytes = 16 * kMiB;
 constexpr size_t kMaxUnsentResponseBytes = 4 * kMiB;
 // One in this many incoming connections is reserved for handshakes, servers and administrators.
 constexpr size_t kReservedConnectionDivisor = 8;
+constexpr Role kReservedRoles = Role::kServer | Role::kAdmin;
+// Servers and administrators leave one in this many to handshakes, so that refusals can be
+// recorded.
+constexpr size_t kHandshakeConnectionDivisor = 32;
 // A client that cannot connect again loses its lease, so a connection that has carried an urgent
 // request, such as a renewal, is not idle for this long. It exceeds the timeout of an eviction.
 constexpr Duration kUrgentRetentionDuration = 30s;
 // Exceeds the interval at which a refused client connects again.
 constexpr Duration kRefusalStateDuration = 10s;
+// A refused caller has sent its first frames together with the end of its handshake.
+constexpr Duration kRefusalTimeout = 500ms;
 constexpr Duration kRefusalLogInterval = 1min;
 constexpr Duration kResponsePermitTimeout = 1s;
 // A caller that stops within a payload blocks the others for at most this long.
@@ -154,7 +160,17 @@ class RpcServer::Impl {
     }
   }
 
+  void SetProbeMethod(const MethodInfo& method) { probe_method_id_ = method.id; }
+
   bool IsRefusingClients() const { return runtime_.GetTime() < refusal_state_expiry_; }
+
+  bool IsRefusingInstance(InstanceId instance_id) const {
+    // Without a free descriptor, it cannot tell which instances try to connect.
+    if (authenticated_peers_.size() >= DescriptorBudget(runtime_).incoming_connection_count())
+      return true;
+    const auto entry = instance_refusal_expiries_.find(instance_id);
+    return entry != instance_refusal_expiries_.end() && runtime_.GetTime() < entry->second;
+  }
 
   std::vector<std::string> ListPeerHosts(Role role, size_t max_count) const {
     std::vector<std::string> hosts;
@@ -205,7 +221,12 @@ class RpcServer::Impl {
     peer->writer = FrameWriter(std::move(client.ciphers.responses));
     FrameReader reader(connection, std::move(client.ciphers.requests));
     // The key may have been revoked during the handshake.
-    if (GetKeyState(peer->key) != KeyState::kAccepted || !TryAdmitPeer(*peer)) co_return {};
+    if (GetKeyState(peer->key) != KeyState::kAccepted) co_return {};
+    if (!TryAdmitPeer(*peer)) {
+      const auto status =
+          co_await runtime_.RunWithTimeout(RefusePeer(connection, reader, peer), kRefusalTimeout);
+      co_return status.value_or(Status());
+    }
     authenticated.Set();
     const uint64_t peer_number = ++last_peer_number_;
     authenticated_peers_[peer_number] = peer.get();
@@ -229,15 +250,53 @@ class RpcServer::Impl {
       other->Disconnect();
       return true;
     }
-    if (ContainsRole(Role::kServer | Role::kAdmin, peer.key.label.role)) return true;
+    if (ContainsRole(kReservedRoles, peer.key.label.role)) {
+      if (authenticated_peers_.size() + 1 + max_count / kHandshakeConnectionDivisor >= max_count)
+        DisconnectNewestClient();
+      return true;
+    }
     kExcessConnectionCount.Increment();
     refusal_state_expiry_ = now + kRefusalStateDuration;
     if (now >= next_refusal_log_time_) {
       next_refusal_log_time_ = runtime_.GetDeadline(kRefusalLogInterval);
+      absl::erase_if(instance_refusal_expiries_,
+                     [now](const auto& entry) { return entry.second <= now; });
       LOG(kWarning, "refusing clients such as {} at connection_count={}; raise RLIMIT_NOFILE={}",
           peer.host, authenticated_peers_.size(), runtime_.GetDescriptorLimit());
     }
     return false;
+  }
+
+  void DisconnectNewestClient() {
+    for (auto entry = authenticated_peers_.rbegin(); entry != authenticated_peers_.rend();
+         ++entry) {
+      Peer& peer = *entry->second;
+      if (peer.is_closed || ContainsRole(kReservedRoles, peer.key.label.role)) continue;
+      kExcessConnectionCount.Increment();
+      peer.Disconnect();
+      return;
+    }
+  }
+
+  // Records the instances that the connection announces before its first request. It answers that
+  // request if it is a probe, because another server would have the same limit.
+  Task<Status> RefusePeer(Connection& connection, FrameReader& reader,
+                          const std::shared_ptr<Peer>& peer) {
+    CO_ASSIGN_OR_RETURN(Frame frame, co_await reader.ReadFrame());
+    while (frame.header.type == FrameType::kIdentity) {
+      const InstanceId instance_id = frame.header.instance_id;
+      CO_RETURN_IF_ERROR(VerifyTicket(*peer, instance_id, frame.message.view()));
+      if (peer->has_valid_ticket[instance_id])
+        instance_refusal_expiries_[instance_id] = runtime_.GetDeadline(kRefusalStateDuration);
+      CO_ASSIGN_OR_RETURN(frame, co_await reader.ReadFrame());
+    }
+    if (frame.header.type != FrameType::kRequest || frame.header.method_id != probe_method_id_ ||
+        GetKeyState(peer->key) != KeyState::kAccepted) {
+      co_return {};
+    }
+    AcceptRequest(peer, {std::move(frame), {}});
+    while (peer->writer.size() == 0) co_await peer->output_added.Wait();
+    co_return co_await peer->writer.Flush(connection);
   }
 
   Task<Status> ReceiveRequests(Connection& connection, FrameReader& reader,
@@ -448,7 +507,9 @@ class RpcServer::Impl {
   absl::btree_map<uint64_t, Peer*> authenticated_peers_;
   uint64_t last_peer_number_ = 0;
   absl::node_hash_map<uint16_t, RegisteredMethod> methods_;
+  std::optional<uint16_t> probe_method_id_;
   TimePoint refusal_state_expiry_ = TimePoint::min();
+  absl::flat_hash_map<InstanceId, TimePoint> instance_refusal_expiries_;
   TimePoint next_refusal_log_time_ = TimePoint::min();
   std::deque<std::shared_ptr<Peer>> scheduled_peers_;  // Includes each that can start a request.
   Condition peer_scheduled_;
@@ -481,7 +542,13 @@ void RpcServer::SetKeyPolicy(std::function<KeyState(const KeyIdentity&)> get_key
 
 void RpcServer::CloseRefusedConnections() { impl_->CloseRefusedConnections(); }
 
+void RpcServer::SetProbeMethod(const MethodInfo& method) { impl_->SetProbeMethod(method); }
+
 bool RpcServer::IsRefusingClients() const { return impl_->IsRefusingClients(); }
+
+bool RpcServer::IsRefusingInstance(InstanceId instance_id) const {
+  return impl_->IsRefusingInstance(instance_id);
+}
 
 std::vector<std::string> RpcServer::ListPeerHosts(Role role, size_t max_count) const {
   return impl_->ListPeerHosts(role, max_count);

@@ -78,8 +78,12 @@ class RpcServer {
   // after this call.
   void CloseRefusedConnections();
 
+  // A connection that the limit on descriptors refuses may still make one call of `method`.
+  void SetProbeMethod(const MethodInfo& method);
   // True if the limit on descriptors has refused a client in the last seconds.
   bool IsRefusingClients() const;
+  // The same for one instance, which is therefore alive. True for all while no descriptor is free.
+  bool IsRefusingInstance(InstanceId instance_id) const;
 
   // Returns up to `max_count` distinct source hosts of the open connections with `role`.
   std::vector<std::string> ListPeerHosts(Role role, size_t max_count) const;

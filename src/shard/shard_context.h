@@ -36,7 +36,7 @@ struct ShardContext {
   // No earlier writer has completed a transaction for a request that was sent after this time.
   TimePoint previous_lease_end_time;
   TimePoint previous_write_time;  // No earlier writer has sent a journal batch after this time.
-  std::function<bool()> is_refusing_clients;  // See RpcServer::IsRefusingClients.
+  std::function<bool(InstanceId)> is_refusing_instance;  // See RpcServer::IsRefusingInstance.
 
   const ClusterMap& map() const { return map_follower.map(); }
 

@@ -13,6 +13,7 @@ constexpr Duration kIdleTimeout = 5s;
 }  // namespace
 
 void EventLoopMonitor::RegisterProbeMethod(RpcServer& server) {
+  server.SetProbeMethod(kProbeLink);
   server.Register(
       kProbeLink,
       [this](CallContext& context, pb::ProbeLinkRequest&) -> Task<Result<pb::ProbeLinkResponse>> {

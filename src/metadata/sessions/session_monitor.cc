@@ -52,8 +52,8 @@ Task<> SessionMonitor::Run() {
         overdue_ids.push_back(instance_id);
       }
     }
-    // A client that this server refuses cannot show that it is alive.
-    if (!overdue_ids.empty() && blocklist_request.empty() && !shard_.is_refusing_clients()) {
+    std::erase_if(overdue_ids, shard_.is_refusing_instance);  // They can send no request.
+    if (!overdue_ids.empty() && blocklist_request.empty()) {
       blocklist_request.Spawn(BlocklistInstances(std::move(overdue_ids)));
     }
   }

@@ -2,6 +2,7 @@
 
 #include <absl/cleanup/cleanup.h>
 
+#include "map/health_problem.h"
 #include "map/reachability/storage_probe.h"
 #include "runtime/backoff.h"
 #include "runtime/wait_for_first.h"
@@ -180,7 +181,7 @@ Task<Status> ShardActivation::Serve() {
       .wait_for_checkpoint = std::bind_front(&Checkpointer::WaitForCheckpoint, &checkpointer),
       .previous_lease_end_time = previous_lease_end_time_,
       .previous_write_time = previous_write_time_,
-      .is_refusing_clients = [this] { return server_.rpc_server.IsRefusingClients(); }};
+      .is_refusing_instance = std::bind_front(&RpcServer::IsRefusingInstance, &server_.rpc_server)};
   const std::unique_ptr<ShardServices> services = server_.application.create_services(context);
   services_ = services.get();
   const absl::Cleanup clear_services = [this] { services_ = nullptr; };
@@ -215,6 +216,13 @@ void ShardActivation::FillReport(pb::ShardReport& report) const {
   if (!is_serving()) return;
   state_->checkpointer.FillReport(report);
   target_->services().ReportProblems(report);
+  if (server_.rpc_server.IsRefusingClients()) {
+    *report.add_problems() = MakeHealthWarning(
+        pb::HealthProblem::SERVER_UNREACHABLE,
+        fmt::format("shard {}: metadata server {} refuses clients at its limit on descriptors",
+                    writer_.shard_id, server_.server_options.name),
+        "raise its hard RLIMIT_NOFILE");
+  }
 }
 
 Task<Result<pb::ShardImage>> ShardActivation::FollowJournal(const pb::JournalPosition& position) {

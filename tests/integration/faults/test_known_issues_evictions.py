@@ -2,9 +2,6 @@
 
 import mmap
 import os
-import resource
-import subprocess
-import sys
 from contextlib import suppress
 
 import pytest
@@ -12,8 +9,6 @@ import pytest
 from cluster_map.test_cluster_identity import MINIMAL_CLUSTER_OPTIONS
 from harness import Cluster, DiskFault, DiskFaultInjector, wait_until
 from harness.kernel import requires_shared_mappings
-from harness.program import REPOSITORY_DIRECTORY
-from libraries.test_library_connection_limit import WRITERS_PROGRAM
 from mounts.test_mount_eviction import start_mapper
 
 pytestmark = pytest.mark.long_scenario
@@ -56,30 +51,3 @@ def test_scattered_lost_stores_give_no_old_bytes(
     unstarted_cluster: Cluster, disk_faults: DiskFaultInjector
 ) -> None:
     assert b"\0" not in read_scattered_stores(unstarted_cluster, disk_faults)
-
-
-# Not strict: the refused clients may stop their attempts.
-@pytest.mark.xfail(
-    reason="a refusal suspends all evictions", raises=subprocess.TimeoutExpired, strict=False
-)
-def test_dead_writer_is_evicted_while_its_server_refuses_clients(
-    unstarted_cluster: Cluster,
-) -> None:
-    cluster = unstarted_cluster
-    cluster.start_all(*MINIMAL_CLUSTER_OPTIONS)
-    dead_mount, mount = cluster.mount(), cluster.mount()
-    (mount / "file").touch()
-    pid, log_path = cluster.get_node("metadata-0").pid, cluster.log_directory / "metadata-0.log"
-    assert pid is not None
-    resource.prlimit(pid, resource.RLIMIT_NOFILE, (256, 256))
-    command = [sys.executable, "-c", WRITERS_PROGRAM, str(cluster.config_path)]
-    with start_mapper(dead_mount / "file", 0) as run_statement:
-        run_statement("os.write(descriptor, b'x')")
-        with subprocess.Popen(command, cwd=REPOSITORY_DIRECTORY / "python") as writers:
-            try:
-                wait_until(lambda: "refusing clients" in log_path.read_text(), "a refusal")
-                dead_mount.kill()
-                subprocess.run(["cat", mount / "file"], check=True, timeout=25)
-            finally:
-                writers.kill()
-                run_statement("os._exit(0)")
