@@ -11,6 +11,7 @@ namespace {
 
 constexpr size_t kNodeCount = 600;
 constexpr size_t kClientCount = 50;
+constexpr size_t kConcurrentWriterCount = 3;  // Of each client.
 constexpr int kFilesPerClient = 200;
 constexpr Duration kFileInterval = 200ms;
 
@@ -59,8 +60,10 @@ void MeasureCase(std::string_view name) {
       faults.Spawn(StallNodes(simulator, std::span(cluster.nodes()).subspan(index, 30)));
     }
     TaskScope writers;
-    for (size_t index = 0; index < kClientCount; ++index) {
-      writers.Spawn(WriteFiles(simulator, *clients[index], fmt::format("/{}", index), latencies));
+    const size_t writer_count = kClientCount * (name == "concurrent" ? kConcurrentWriterCount : 1);
+    for (size_t index = 0; index < writer_count; ++index) {
+      writers.Spawn(WriteFiles(simulator, *clients[index % kClientCount], fmt::format("/{}", index),
+                               latencies));
     }
     co_await writers.Join();
   });
@@ -75,5 +78,6 @@ void MeasureCase(std::string_view name) {
 }  // namespace epochfs
 
 int main() {
-  for (const char* name : {"none", "slow-hosts", "stalls"}) epochfs::MeasureCase(name);
+  for (const char* name : {"none", "slow-hosts", "stalls", "concurrent"})
+    epochfs::MeasureCase(name);
 }
