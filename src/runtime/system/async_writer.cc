@@ -42,6 +42,7 @@ Task<std::optional<int>> AsyncWriter::TryWriteAndSync(int file_descriptor, uint6
   const size_t size = GetTotalSize(data);
   const Completion<int64_t> finished;
   pending_writes_[write_id] = {.data = std::move(data), .on_completion = finished.GetHandler()};
+  if (medium == Medium::kMemory) memory_write_submitted_.NotifyAll();
   co_await finished.Wait();
   const auto [result] = finished.arguments();
   if (std::cmp_equal(result, size)) co_return 0;
@@ -54,6 +55,7 @@ void AsyncWriter::CreateContext() {
   completion_event_ = FileDescriptor(eventfd(0, EFD_NONBLOCK | EFD_CLOEXEC));
   if (completion_event_.is_valid() && syscall(SYS_io_setup, kQueueDepth, &*context_) == 0) {
     tasks_.Spawn(ReceiveCompletions());
+    tasks_.Spawn(ReceiveMemoryCompletions());
   } else {
     LOG(kInfo, "writing on threads, because AIO is unavailable: errno={}", errno);
   }
@@ -70,7 +72,7 @@ bool AsyncWriter::SubmitWrite(int file_descriptor, uint64_t offset, const BytesL
                .aio_buf = reinterpret_cast<uint64_t>(vectors.data()),
                .aio_nbytes = vectors.size(),
                .aio_offset = static_cast<int64_t>(offset),
-               .aio_flags = IOCB_FLAG_RESFD,
+               .aio_flags = medium == Medium::kDevice ? IOCB_FLAG_RESFD : 0U,
                .aio_resfd = static_cast<uint32_t>(completion_event_.get())};
   std::array requests{&request};
   return syscall(SYS_io_submit, *context_, requests.size(), requests.data()) == 1;
@@ -78,20 +80,33 @@ bool AsyncWriter::SubmitWrite(int file_descriptor, uint64_t offset, const BytesL
 
 Task<> AsyncWriter::ReceiveCompletions() {
   const auto watcher = runtime_.WatchDescriptor(completion_event_.get());
-  std::array<io_event, kQueueDepth> events{};
-  const timespec timeout{};
   while (true) {
     co_await watcher->WaitUntilReadable();
     eventfd_t signal_count = 0;
     eventfd_read(completion_event_.get(), &signal_count);
-    // The kernel may accept more than kQueueDepth writes.
-    for (auto count = std::ssize(events); count == std::ssize(events);) {
-      count = syscall(SYS_io_getevents, *context_, 0L, events.size(), events.data(), &timeout);
-      if (count < 0 && errno == EINTR) break;  // Reported only instead of a count of 0.
-      CHECK(count >= 0, "io_getevents failed with errno={}", errno);
-      for (const io_event& event : std::span(events).first(count)) {
-        pending_writes_.extract(event.data).mapped().on_completion(event.res);
-      }
+    ReapCompletions();
+  }
+}
+
+// A write to tmpfs completes inside io_submit, so it needs neither the eventfd nor epoll_wait.
+Task<> AsyncWriter::ReceiveMemoryCompletions() {
+  while (true) {
+    co_await memory_write_submitted_.Wait();
+    co_await runtime_.WaitForIdle();  // Bounds a series of writes between two polls for input.
+    ReapCompletions();
+  }
+}
+
+void AsyncWriter::ReapCompletions() {
+  std::array<io_event, kQueueDepth> events{};
+  const timespec timeout{};
+  // The kernel may accept more than kQueueDepth writes.
+  for (auto count = std::ssize(events); count == std::ssize(events);) {
+    count = syscall(SYS_io_getevents, *context_, 0L, events.size(), events.data(), &timeout);
+    if (count < 0 && errno == EINTR) break;  // Reported only instead of a count of 0.
+    CHECK(count >= 0, "io_getevents failed with errno={}", errno);
+    for (const io_event& event : std::span(events).first(count)) {
+      pending_writes_.extract(event.data).mapped().on_completion(event.res);
     }
   }
 }

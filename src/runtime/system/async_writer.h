@@ -49,6 +49,8 @@ class AsyncWriter {
   bool SubmitWrite(int file_descriptor, uint64_t offset, const BytesList& data, Medium medium,
                    uint64_t write_id);
   Task<> ReceiveCompletions();
+  Task<> ReceiveMemoryCompletions();
+  void ReapCompletions();
 
   SystemRuntime& runtime_;
   // Created by the first write, because contexts are limited per machine. 0 if that failed.
@@ -56,6 +58,7 @@ class AsyncWriter {
   FileDescriptor completion_event_;
   uint64_t last_write_id_ = 0;
   std::map<uint64_t, PendingWrite> pending_writes_;  // By write id.
+  Condition memory_write_submitted_;
   TaskScope tasks_;
 };
 

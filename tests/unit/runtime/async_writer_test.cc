@@ -116,5 +116,25 @@ TEST(AsyncWriterInMemoryTest, ExtendsAFile) {
             std::string(kDiskBlockSize, '\0') + std::string(kDiskBlockSize, 'a'));
 }
 
+// The first write is cancelled, and the others exceed the queue depth.
+TEST(AsyncWriterInMemoryTest, CompletesConcurrentWritesWithoutPollingForInput) {
+  const auto runtime = SystemRuntime::Create();
+  AsyncWriter writer(*runtime);
+  const FileDescriptor file(memfd_create("file", MFD_CLOEXEC));
+  const auto write_block = [&](size_t index) -> Task<> {
+    BytesList data{MakeBlock(index)};
+    EXPECT_EQ(co_await writer.TryWriteAndSync(file.get(), index * kDiskBlockSize, std::move(data),
+                                              Medium::kMemory),
+              0);
+  };
+  TaskScope().Spawn(write_block(0));
+  TaskScope writes;
+  for (size_t index = 1; index <= 12; ++index) writes.Spawn(write_block(index));
+  bool has_polled = false;
+  runtime->Post([&] { has_polled = true; });
+  runtime->Run(writes.Join());
+  EXPECT_FALSE(has_polled);
+}
+
 }  // namespace
 }  // namespace epochfs
