@@ -86,7 +86,11 @@ def run_on_new_cluster(options: argparse.Namespace, cases: Sequence[str]) -> lis
         target = [f"--config={cluster.config_path}", f"--server-pids={','.join(map(str, pids))}"]
         if mounts:
             target.append(f"--mounts={','.join(str(mount.path) for mount in mounts)}")
-        return [run_case(options, case, target) for case in cases]
+        results = [run_case(options, case, target) for case in cases]
+        if all(results):
+            for mount in mounts:
+                mount.unmount()  # An instrumented program writes its profile only when it exits.
+        return results
 
 
 def main() -> int:
