@@ -12,6 +12,8 @@
 
 **Cost.** One read in `/proc` for each `O_TRUNC` of an existing file.
 
-**What remains.** `truncate` by a 32-bit program still uses the writer's handle, and at feature level 1 the `xattr` record still names root.
+A 32-bit program's `truncate` has no known number, so the mount recognizes it by its kernel stack (`test_32_bit_truncation_is_not_reported_as_a_write`).
+
+**What remains.** At feature level 1 the `xattr` record still names root.
 
 **Test.** `test_feed_names_the_user_behind_each_side_effect`, which failed before.

@@ -32,12 +32,23 @@ Task<bool> ShouldClearSetIdBits(Request& request, InodeId inode,
   co_return request.caller().uid() == 0 && !HasCapability(request.thread_id(), CAP_FSETID);
 }
 
+// A 32-bit thread's call has no number.
+Task<bool> IsInTruncateCall(Request& request) {
+  constexpr auto kTruncateFunctions =
+      std::to_array<std::string_view>({"vfs_truncate", "do_sys_truncate"});
+  const SystemCall call = co_await ReadSystemCallOrUnknown(request, InodeId{});
+  if (call.has_number() || request.is_answered()) co_return call.number == SYS_truncate;
+  co_return request.inspector()
+      .IsInKernelFunction(request.thread_id(), kTruncateFunctions)
+      .value_or(false);
+}
+
 // The request for O_TRUNC has no handle either, but the feed needs one to report the close. The
 // kernel has checked the write permission.
 Task<Result<pb::Attributes>> TruncateByPath(Request& request, InodeId inode,
                                             const pb::AttributeChanges& changes) {
   const std::optional<FileHandle> file = request.mount().file_nodes.FindWritableHandle(inode);
-  if (file && (co_await ReadSystemCallOrUnknown(request, InodeId{})).number != SYS_truncate) {
+  if (file && !co_await IsInTruncateCall(request)) {
     auto attributes =
         co_await request.client().SetAttributes(request.caller(), inode, changes, file);
     if (!HasErrorCode(attributes, ErrorCode::kBadDescriptor)) co_return attributes;

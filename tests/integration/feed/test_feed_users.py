@@ -1,9 +1,7 @@
-"""Feed records that name the wrong user. See journal/bugs/feed-named-the-wrong-user.md."""
+"""The user that a feed record names. See journal/bugs/feed-named-the-wrong-user.md."""
 
 import subprocess
 from pathlib import Path
-
-import pytest
 
 from harness import Cluster, wait_until
 from mounts import test_mount_32_bit_writes
@@ -14,8 +12,6 @@ requires_32_bit_programs = test_mount_32_bit_writes.pytestmark
 
 
 @requires_32_bit_programs
-# Not strict: the file's close may arrive after that of the marker.
-@pytest.mark.xfail(reason="the mount uses the writer's handle", raises=AssertionError, strict=False)
 def test_32_bit_truncation_is_not_reported_as_a_write(
     shared_cluster: Cluster, mounted_directories: Directories
 ) -> None:
