@@ -23,4 +23,5 @@ A shard of 0.3.0 ignores the new field `lost_bounds`, and marks everything from 
 
 **Cost.** A failed writeback reads its range once. Successful ones do nothing more.
 
-**Tests.** `ConcurrentFailedWritebacksShareReportsOfTheirChangedBytes`, `LostRangesTest`, `test_failed_writeback_keeps_unchanged_bytes_readable` and `test_scattered_lost_stores_give_no_old_bytes`.
+**Tests.** `ConcurrentFailedWritebacksShareReportsOfTheirChangedBytes`, `LostRangesTest`, `FreesGarbageWhileTheFeedPoolIsFull`,
+`test_failed_writeback_keeps_unchanged_bytes_readable` and `test_scattered_lost_stores_give_no_old_bytes`.

@@ -119,6 +119,13 @@ TEST_F(FullPoolCompactionTest, FreesGarbageWhileTheFeedPoolIsFull) {
     ASSERT_TRUE(directory || HasErrorCode(directory, ErrorCode::kNoSpace));
     simulator.RunFor(100ms);
   }
+  // A report of lost stores is not refused either.
+  ASSERT_OK_AND_ASSIGN(const pb::Attributes file, simulator.Run(StatPath(client, paths.back())));
+  pb::AttributeChanges loss;
+  loss.set_lost_length(1);
+  ASSERT_OK(simulator.Run(client.SetAttributes(GetSuperuser(), InodeId{file.inode()}, loss)));
+  EXPECT_ERROR(simulator.Run(ReadFile(client, paths.back())), ErrorCode::kIo);
+  paths.pop_back();
   ASSERT_NO_FATAL_FAILURE(TruncateFiles(1));
   ExpectSpaceReclaimed(1);
   EXPECT_TRUE(GetPoolInfo(PoolId::kFeed).is_full());
