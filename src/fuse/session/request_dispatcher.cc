@@ -12,8 +12,6 @@
 namespace epochfs::fuse {
 namespace {
 
-// The event loop handles its other input and sends its output after this many requests.
-constexpr int kMaxStartCountPerIteration = 32;
 // A read or a write costs one more unit of RequestQueue for this many bytes.
 constexpr uint32_t kBytesPerCostUnit = 256 * kKiB;
 constexpr Duration kBarrierTimeout = 5s;
@@ -81,7 +79,7 @@ Task<Status> RequestDispatcher::ServeRequests(fuse_session* session, KernelNode 
                         reader_->WaitForRequests());
     }
     // Callers that are answered at once send their next requests, which then share the output.
-    for (int count = 0; count < kMaxStartCountPerIteration; ++count) {
+    for (int count = 0; count < queue_.GetBatchSize(); ++count) {
       if (count == 0 || !queue_.has_ready_flow()) CO_RETURN_IF_ERROR(ReceiveRequests());
       if (fuse_session_exited(session_) != 0) co_return {};
       const TimePoint now = runtime_.GetTime();

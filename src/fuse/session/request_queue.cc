@@ -18,8 +18,11 @@ std::optional<RequestQueue::Entry> RequestQueue::StartNextRequest(TimePoint now)
   Entry entry = flow.entries.TakeNextRequest();
   --queued_count_;
   flow.running_cost += entry.cost;
-  if (entry.cost > 0)
+  if (entry.cost > 0) {
     running_requests_[entry.request_id] = {.flow = &flow, .cost = entry.cost, .start_time = now};
+  } else {
+    contended_request_ids_.insert(entry.request_id);
+  }
   UpdateFlow(flow);
   return entry;
 }
@@ -39,7 +42,13 @@ void RequestQueue::FinishRequest(uint64_t request_id) {
   if (const auto request = running_requests_.extract(request_id)) {
     request.mapped().flow->running_cost -= request.mapped().cost;
     UpdateFlow(*request.mapped().flow);
+  } else {
+    contended_request_ids_.erase(request_id);
   }
+}
+
+int RequestQueue::GetBatchSize() const {
+  return contended_request_ids_.size() >= kMinLockBacklogCount ? kShortBatchSize : kBatchSize;
 }
 
 void RequestQueue::ExpireCosts(TimePoint now) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 #include <absl/container/node_hash_map.h>
 
 #include <deque>
@@ -21,6 +22,14 @@ class RequestQueue {
   static constexpr uint32_t kMaxRunningCost = 256;
   static constexpr Duration kCostTimeout = 100ms;
 
+  // The event loop handles its other input and sends its output after a batch of requests.
+  static constexpr int kBatchSize = 32;
+  // A change under a directory's lock takes about ten turns of the event loop. So the batches are
+  // short while this many requests on contended directories, which have no cost, are running. See
+  // journal/directory-lock.md.
+  static constexpr size_t kMinLockBacklogCount = 4;
+  static constexpr int kShortBatchSize = 6;
+
   using Entry = QueuedRequest;
 
   void AddRequest(uint64_t flow_id, Entry entry);
@@ -32,6 +41,8 @@ class RequestQueue {
   void FinishRequest(uint64_t request_id);
   // Call at least once per kCostTimeout while the queue is not empty.
   void ExpireCosts(TimePoint now);
+
+  int GetBatchSize() const;
 
   bool empty() const { return queued_count_ == 0; }
   bool has_ready_flow() const { return !ready_flows_.empty(); }
@@ -55,6 +66,7 @@ class RequestQueue {
   absl::node_hash_map<uint64_t, Flow> flows_;
   std::deque<Flow*> ready_flows_;
   absl::flat_hash_map<uint64_t, RunningRequest> running_requests_;
+  absl::flat_hash_set<uint64_t> contended_request_ids_;  // The running ones.
   size_t queued_count_ = 0;
   TimePoint next_expiry_time_;
 };

@@ -43,6 +43,18 @@ TEST_F(RequestQueueTest, FlowAtItsLimitDelaysNoOtherFlow) {
   EXPECT_THAT(StartRequests(), ElementsAre(12));
 }
 
+TEST_F(RequestQueueTest, BatchesAreShortOnlyWhileRequestsWaitForAContendedDirectory) {
+  AddRequests(1, {10, 11, 12, 13});
+  AddRequests(2, {20, 21, 22}, /*cost=*/0);
+  StartRequests();
+  EXPECT_EQ(queue_.GetBatchSize(), RequestQueue::kBatchSize);
+  AddRequests(2, {23}, /*cost=*/0);
+  StartRequests(10 * RequestQueue::kCostTimeout);
+  EXPECT_EQ(queue_.GetBatchSize(), RequestQueue::kShortBatchSize);
+  queue_.FinishRequest(20);
+  EXPECT_EQ(queue_.GetBatchSize(), RequestQueue::kBatchSize);
+}
+
 TEST_F(RequestQueueTest, BlockedRequestStopsCountingOnce) {
   AddRequests(1, {10, 11, 12}, RequestQueue::kMaxRunningCost);
   EXPECT_THAT(StartRequests(), ElementsAre(10));
