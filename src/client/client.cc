@@ -38,6 +38,11 @@ Task<T> MutateNamespace(InstanceSupervisor& supervisor, Task<T> (NamespaceWriter
       });
 }
 
+// Makes a call that ran no task of the supervisor count for busy polling.
+void RecordCachedCall(InstanceSupervisor& supervisor) {
+  supervisor.busy_poll_policy().StartOperation();
+}
+
 pb::RenameRequest MakeRenameRequest(const Credentials& caller, InodeId parent,
                                     std::string_view name, InodeId new_parent,
                                     std::string_view new_name, bool is_deferrable) {
@@ -72,14 +77,28 @@ const PathProtections& Client::path_protections() const {
 
 Task<Result<pb::Attributes>> Client::Lookup(const Credentials& caller, InodeId parent,
                                             std::string_view name, Freshness freshness) {
-  return supervisor_->RunRepeatableQuery([=, &caller](ClientInstance& instance) {
+  if (supervisor_->IsInstanceUsable()) {
+    const Result<InodeReference> inode =
+        supervisor_->instance().namespace_reader().FindCachedEntry(caller, parent, name, freshness);
+    if (inode != nullptr) RecordCachedCall(*supervisor_);
+    CO_RETURN_IF_ERROR(inode);
+    if (*inode) co_return (*inode)->GetVisibleAttributes();
+  }
+  co_return co_await supervisor_->RunRepeatableQuery([=, &caller](ClientInstance& instance) {
     return instance.namespace_reader().Lookup(caller, parent, name, freshness);
   });
 }
 
 Task<Result<pb::Attributes>> Client::GetAttributes(InodeId inode, Freshness freshness,
                                                    uint32_t uid) {
-  return supervisor_->RunRepeatableQuery([=](ClientInstance& instance) {
+  if (supervisor_->IsInstanceUsable()) {
+    if (const InodeReference cached =
+            supervisor_->instance().namespace_reader().FindCachedInode(inode, freshness, uid)) {
+      RecordCachedCall(*supervisor_);
+      co_return cached->GetVisibleAttributes();
+    }
+  }
+  co_return co_await supervisor_->RunRepeatableQuery([=](ClientInstance& instance) {
     return instance.namespace_reader().GetAttributes(inode, freshness, uid);
   });
 }
@@ -96,7 +115,7 @@ void Client::RecordTimesMisses(InodeId directory, uint32_t miss_count) {
     supervisor_->SpawnQuery(reader.RequestTimesGrants(directory));
 }
 
-void Client::RecordExportedCall() { supervisor_->busy_poll_policy().StartOperation(); }
+void Client::RecordExportedCall() { RecordCachedCall(*supervisor_); }
 
 bool Client::HasRemovedLastLink(InodeId inode) {
   return supervisor_->IsInstanceUsable() &&

@@ -9,8 +9,10 @@ void CachedInode::UpdateAttributes(const pb::Attributes& new_attributes) {
   if (std::pair(new_attributes.version(), new_attributes.content_version()) <
       std::pair(attributes.version(), attributes.content_version()))
     return;
-  if (is_exported && new_attributes.SerializeAsString() != attributes.SerializeAsString())
+  if (is_exported && (new_attributes.version() != attributes.version() ||
+                      new_attributes.SerializeAsString() != attributes.SerializeAsString())) {
     InvalidateExport(pb::CAPABILITY_PERMISSIONS);
+  }
   if (const uint64_t commit_count = new_attributes.content_version() - attributes.content_version();
       commit_count != 0) {
     const bool is_only_appended =

@@ -23,6 +23,15 @@ uint32_t RecordUser(CachedInode& inode, uint32_t uid) {
   return inode.last_uid;
 }
 
+std::unexpected<Error> MakeMissingNameError(std::string_view name) {
+  return MakeError(ErrorCode::kNotFound, "name={:?} does not exist", name);
+}
+
+// If so, the attributes are the sum over the partitions of a split directory.
+bool NeedsAllPartitions(const CachedInode& inode, Freshness freshness) {
+  return inode.attributes.split_count() > 0 && freshness != Freshness::kDirectoryPermissions;
+}
+
 // After this many passes over the partitions, removals of subdirectories must be delayed.
 constexpr int kUndelayedPassCount = 2;
 
@@ -91,8 +100,7 @@ Task<Result<pb::Attributes>> NamespaceReader::Lookup(const Credentials& caller, 
       }
       inode_id = InodeId{entry.inode()};
     }
-    if (*inode_id == InodeId{})
-      co_return MakeError(ErrorCode::kNotFound, "name={:?} does not exist", name);
+    if (*inode_id == InodeId{}) co_return MakeMissingNameError(name);
     if (*inode_id == removed_inode_id) {
       co_return MakeError(ErrorCode::kIo, "name={:?} refers to the missing inode={}", name,
                           *inode_id);
@@ -104,6 +112,31 @@ Task<Result<pb::Attributes>> NamespaceReader::Lookup(const Credentials& caller, 
     removed_inode_id = *inode_id;
     inode_id.reset();
   }
+}
+
+Result<InodeReference> NamespaceReader::FindCachedEntry(const Credentials& caller, InodeId parent,
+                                                        std::string_view name,
+                                                        Freshness freshness) {
+  RETURN_IF_ERROR(ValidateName(name));
+  const InodeReference directory = cache_.GetPartition(parent, name);
+  const std::optional<InodeId> inode_id = cache_.TryUseEntry(*directory, name);
+  if (!inode_id) return nullptr;
+  if (caller.uid() != 0) {
+    if (!FindCachedInode(directory->id, Freshness::kDirectoryPermissions, caller.uid()))
+      return nullptr;
+    RETURN_IF_ERROR(CheckAccess(caller, directory->attributes, X_OK));
+  }
+  if (*inode_id == InodeId{}) return MakeMissingNameError(name);
+  InodeReference inode = FindCachedInode(*inode_id, freshness, caller.uid());
+  return inode && inode->attributes.link_count() > 0 ? inode : nullptr;
+}
+
+InodeReference NamespaceReader::FindCachedInode(InodeId inode_id, Freshness freshness,
+                                                uint32_t uid) {
+  InodeReference inode = cache_.GetInode(inode_id);
+  RecordUser(*inode, uid);
+  if (NeedsAllPartitions(*inode, freshness) || !TryUseCache(*inode, freshness)) return nullptr;
+  return inode;
 }
 
 Task<Result<Reply<pb::EntryResponse>>> NamespaceReader::LookupAtShard(const Credentials& caller,
@@ -162,9 +195,7 @@ Task<Result<pb::Attributes>> NamespaceReader::GetAttributes(InodeId inode_id, Fr
                                                             uint32_t uid) {
   const InodeReference inode = cache_.GetInode(inode_id);
   uid = RecordUser(*inode, uid);
-  const bool is_gathered =
-      inode->attributes.split_count() > 0 && freshness != Freshness::kDirectoryPermissions;
-  if (!is_gathered && !TryUseCache(*inode, freshness))
+  if (!NeedsAllPartitions(*inode, freshness) && !TryUseCache(*inode, freshness))
     CO_RETURN_IF_ERROR(co_await RefreshInode(*inode, freshness, uid));
   if (inode->attributes.split_count() > 0)
     co_return co_await GatherAttributes(*inode, freshness, uid);

@@ -22,6 +22,11 @@ class NamespaceReader {
   Task<Result<pb::Attributes>> Lookup(const Credentials& caller, InodeId parent,
                                       std::string_view name, Freshness freshness);
   Task<Result<pb::Attributes>> GetAttributes(InodeId inode_id, Freshness freshness, uint32_t uid);
+  // These two return the inode whose visible attributes are the result of that call, or null if the
+  // call would wait. FindCachedEntry also returns the call's error for a missing name.
+  Result<InodeReference> FindCachedEntry(const Credentials& caller, InodeId parent,
+                                         std::string_view name, Freshness freshness);
+  InodeReference FindCachedInode(InodeId inode_id, Freshness freshness, uint32_t uid);
   Task<Result<DirectoryPage>> ReadDirectory(const Credentials& caller, InodeId directory,
                                             uint64_t cookie, bool should_prefetch);
   Task<Result<std::string>> ReadSymlink(InodeId inode_id, uint32_t uid);

@@ -19,6 +19,32 @@ TEST_F(CacheTest, AnswersLookupsInItsOwnNewDirectoryLocally) {
   });
 }
 
+TEST_F(CacheTest, CachedLookupChecksTheNameAndTheSearchPermission) {
+  simulator_.Run([&]() -> Task<> {
+    CO_ASSERT_OK_AND_ASSIGN(const InodeId directory, co_await MakeDirectory(first_, "directory"));
+    CO_ASSERT_OK(co_await WriteFile(first_, "directory/file", "content"));
+    Credentials user;
+    user.set_uid(1000);
+    user.set_gid(1000);
+    const auto look_up = [&](std::string_view name) {
+      return first_.Lookup(user, directory, name);
+    };
+    pb::AttributeChanges changes;
+    changes.set_mode(0711);
+    CO_ASSERT_OK(co_await first_.SetAttributes(GetSuperuser(), directory, changes));
+    EXPECT_OK(co_await look_up("file"));
+    EXPECT_ERROR(co_await look_up("missing"), ErrorCode::kNotFound);
+    EXPECT_ERROR(co_await look_up(std::string(256, 'x')), ErrorCode::kNameTooLong);
+    EXPECT_TRUE(co_await IsAnsweredLocally(look_up("file")));
+    changes.set_mode(0744);
+    CO_ASSERT_OK(co_await first_.SetAttributes(GetSuperuser(), directory, changes));
+    for (const char* name : {"file", "missing"}) {
+      EXPECT_ERROR(co_await look_up(name), ErrorCode::kAccessDenied);
+      EXPECT_TRUE(co_await IsAnsweredLocally(look_up(name)));
+    }
+  });
+}
+
 TEST_F(CacheTest, ListingCachesASmallDirectoryUntilAnotherClientChangesIt) {
   simulator_.Run([&]() -> Task<> {
     CO_ASSERT_OK(co_await MakeDirectory(first_, "task"));
