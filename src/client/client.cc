@@ -136,6 +136,11 @@ std::optional<ExportedEntry> Client::ExportEntry(InodeId directory, std::string_
   return supervisor_->instance().namespace_reader().ExportEntry(directory, name);
 }
 
+std::optional<ExportedListing> Client::ExportListing(InodeId directory, size_t max_name_count) {
+  if (!supervisor_->IsInstanceUsable()) return std::nullopt;
+  return supervisor_->instance().namespace_reader().ExportListing(directory, max_name_count);
+}
+
 std::optional<ExportedAttributes> Client::ExportOpenFile(FileHandle file) {
   const Result<FilePointer> open_file = supervisor_->FindFile(file);
   if (!open_file || !supervisor_->IsInstanceUsable()) return std::nullopt;

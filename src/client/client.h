@@ -81,6 +81,8 @@ class Client {
   // could answer now, and for a file that is open or that an operation uses.
   std::optional<ExportedAttributes> ExportAttributes(InodeId inode);
   std::optional<ExportedEntry> ExportEntry(InodeId directory, std::string_view name);
+  // The same for all entries of a directory that is not split, and has at most `max_name_count`.
+  std::optional<ExportedListing> ExportListing(InodeId directory, size_t max_name_count);
   // The same for an open file, unless this client has it open for writing.
   std::optional<ExportedAttributes> ExportOpenFile(FileHandle file);
   // Must directly follow a success of that. Returns the cached data of a read of a positive

@@ -60,6 +60,12 @@ struct ExportedEntry {
   ExportLease lease;
 };
 
+// No other name exists in the directory, except those of later calls of InvalidateEntry.
+struct ExportedListing {
+  std::vector<std::string_view> names;  // Valid until the client next runs. Some may be missing.
+  ExportLease lease;
+};
+
 // Writes back and drops the pages of a file. It must continue if the client cancels the task.
 using PageReleaseHandler = std::function<Task<>(InodeId)>;
 

@@ -380,6 +380,23 @@ std::optional<ExportedEntry> NamespaceReader::ExportEntry(InodeId directory,
   return ExportedEntry{*inode_id, sessions_.GetSession(partition->id).GetExportLease()};
 }
 
+std::optional<ExportedListing> NamespaceReader::ExportListing(InodeId directory_id,
+                                                              size_t max_name_count) {
+  const InodeReference directory = cache_.GetInode(directory_id);
+  const size_t name_count = directory->entries.size() + directory->locked_names().size();
+  if (name_count > max_name_count || directory->attributes.split_count() > 0 ||
+      !cache_.splits().GetSplits(directory_id).empty() ||
+      !cache_.TryUseGrant(*directory, directory->complete_grant)) {
+    return std::nullopt;
+  }
+  directory->is_exported = true;
+  ExportedListing listing{.lease = sessions_.GetSession(directory_id).GetExportLease()};
+  listing.names.reserve(name_count);
+  for (const auto& [name, entry] : directory->entries) listing.names.emplace_back(name);
+  for (const std::string& name : directory->locked_names()) listing.names.emplace_back(name);
+  return listing;
+}
+
 bool NamespaceReader::TryUseCache(CachedInode& inode, Freshness freshness) {
   if (!inode.is_directory())
     return inode.IsSettled() && cache_.TryUseGrant(inode, inode.attributes_grant);

@@ -43,6 +43,7 @@ class NamespaceReader {
   // The same, but also for a file that is in use.
   std::optional<ExportedAttributes> ExportInode(CachedInode& inode);
   std::optional<ExportedEntry> ExportEntry(InodeId directory, std::string_view name);
+  std::optional<ExportedListing> ExportListing(InodeId directory_id, size_t max_name_count);
   bool IsKnownUnlinked(InodeId inode_id) const { return cache_.IsKnownUnlinked(inode_id); }
 
   // Returns whether the cached state of `inode` may answer a query now.

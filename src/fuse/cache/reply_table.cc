@@ -107,8 +107,8 @@ Outcome ReplyTable::AnswerGetattr(const Query& query, Caller& caller, TableReply
 
 Outcome ReplyTable::AnswerLookup(const Query& query, Caller& caller, TableReply& reply) {
   const KernelNode parent = query.header.nodeid;
-  const EntryRow* const entry = FindEntry(parent, query.name, query.time);
-  if (entry == nullptr || caller.follows_lookup) return Outcome::kMiss;
+  const std::optional<EntryRow> entry = FindEntry(parent, query.name, query.time);
+  if (!entry || caller.follows_lookup) return Outcome::kMiss;
   if (query.header.uid != 0) {
     const InodeRow* const directory = FindInode(parent, query.time);
     if (directory == nullptr || !CheckAccess(caller.credentials, directory->attributes, X_OK))
@@ -191,14 +191,20 @@ const ReplyTable::InodeRow* ReplyTable::FindInode(KernelNode node, TimePoint tim
   return is_valid ? &row->second : nullptr;
 }
 
-const ReplyTable::EntryRow* ReplyTable::FindEntry(KernelNode parent, std::string_view name,
-                                                  TimePoint time) const {
-  const auto rows = entries_.find(parent.inode());
-  if (rows == entries_.end()) return nullptr;
-  const auto row = rows->second.find(ToKey(name));
-  const bool is_valid = row != rows->second.end() && row->second.parent_node_id == parent.id &&
-                        time < lease_expiries_[ToInteger(row->second.shard_id)];
-  return is_valid ? &row->second : nullptr;
+std::optional<ReplyTable::EntryRow> ReplyTable::FindEntry(KernelNode parent, std::string_view name,
+                                                          TimePoint time) const {
+  std::optional<EntryRow> entry;
+  if (const auto rows = entries_.find(parent.inode()); rows != entries_.end()) {
+    if (const auto row = rows->second.find(ToKey(name)); row != rows->second.end())
+      entry = row->second;
+  }
+  if (!entry) {
+    if (const std::optional<ShardId> shard_id = listings_.FindMissingName(parent, name))
+      entry = {.parent_node_id = parent.id, .shard_id = *shard_id};
+  }
+  const bool is_valid = entry && entry->parent_node_id == parent.id &&
+                        time < lease_expiries_[ToInteger(entry->shard_id)];
+  return is_valid ? entry : std::nullopt;
 }
 
 void ReplyTable::StoreAttributes(KernelNode node, ExportedAttributes exported, TimePoint expiry,
@@ -233,6 +239,12 @@ void ReplyTable::StoreEntry(KernelNode parent, std::string_view name, KernelNode
   if (entries_[parent.inode()].insert_or_assign(ToKey(name), row).second) ++entry_count_;
 }
 
+void ReplyTable::StoreListing(KernelNode directory, const ExportedListing& listing) {
+  const std::scoped_lock lock(mutex_);
+  lease_expiries_[ToInteger(listing.lease.shard_id)] = listing.lease.expiry;
+  listings_.StoreListing(directory, listing);
+}
+
 void ReplyTable::InvalidateAttributes(InodeId inode) {
   read_table_.Suspend(inode);
   const auto row = inodes_.find(inode);
@@ -242,6 +254,10 @@ void ReplyTable::InvalidateAttributes(InodeId inode) {
 }
 
 void ReplyTable::InvalidateEntry(InodeId directory, std::string_view name) {
+  if (HasListing(directory)) {
+    const std::scoped_lock lock(mutex_);
+    listings_.AddName(directory, name);
+  }
   const auto rows = entries_.find(directory);
   if (rows == entries_.end() || !rows->second.contains(ToKey(name))) return;
   const std::scoped_lock lock(mutex_);
@@ -250,6 +266,10 @@ void ReplyTable::InvalidateEntry(InodeId directory, std::string_view name) {
 }
 
 void ReplyTable::InvalidateAllEntries(InodeId directory) {
+  if (HasListing(directory)) {
+    const std::scoped_lock lock(mutex_);
+    listings_.RemoveListing(directory);
+  }
   const auto rows = entries_.find(directory);
   if (rows == entries_.end()) return;
   const std::scoped_lock lock(mutex_);
@@ -265,11 +285,13 @@ void ReplyTable::InvalidateFile(InodeId inode) {
 
 void ReplyTable::InvalidateAllRows() {
   read_table_.SuspendAll();
-  decltype(inodes_) inodes;  // These two are destroyed after the unlock.
+  decltype(inodes_) inodes;  // These three are destroyed after the unlock.
   decltype(entries_) entries;
+  ListingTable listings;
   const std::scoped_lock lock(mutex_);
   inodes.swap(inodes_);
   entries.swap(entries_);
+  std::swap(listings, listings_);
   entry_count_ = 0;
 }
 

@@ -22,6 +22,7 @@
 
 #include "base/adaptive_mutex.h"
 #include "client/client_types.h"
+#include "fuse/cache/listing_table.h"
 #include "fuse/cache/read_table.h"
 #include "fuse/names/lookup_history.h"
 
@@ -89,6 +90,9 @@ class ReplyTable final : public ExportObserver {
   void AllowAclReplies(KernelNode node);
   // `node` is 0 for a missing name.
   void StoreEntry(KernelNode parent, std::string_view name, KernelNode node, ExportLease lease);
+  // Answers the lookups of all other names; see ListingTable.
+  void StoreListing(KernelNode directory, const ExportedListing& listing);
+  bool HasListing(InodeId directory) const { return listings_.Contains(directory); }
 
   void InvalidateAttributes(InodeId inode) override;
   void InvalidateEntry(InodeId directory, std::string_view name) override;
@@ -155,9 +159,9 @@ class ReplyTable final : public ExportObserver {
     std::atomic<uint32_t> value = 0;
   };
 
-  // These two return null after the end of the row's lease.
+  // These two find nothing after the end of the row's lease.
   const InodeRow* FindInode(KernelNode node, TimePoint time) const;
-  const EntryRow* FindEntry(KernelNode parent, std::string_view name, TimePoint time) const;
+  std::optional<EntryRow> FindEntry(KernelNode parent, std::string_view name, TimePoint time) const;
   Outcome AnswerGetattr(const Query& query, Caller& caller, TableReply& reply) const;
   Outcome AnswerLookup(const Query& query, Caller& caller, TableReply& reply);
   Outcome AnswerXattr(const Query& query, Caller& caller, TableReply& reply) const;
@@ -174,6 +178,7 @@ class ReplyTable final : public ExportObserver {
   absl::node_hash_map<InodeId, InodeRow> inodes_;
   absl::flat_hash_map<InodeId, absl::flat_hash_map<std::string, EntryRow>> entries_;  // By parent.
   size_t entry_count_ = 0;
+  ListingTable listings_;
   absl::flat_hash_map<uint64_t, uint64_t> lookup_counts_;  // By the node id of a directory.
   absl::node_hash_map<pid_t, Caller> callers_;
   std::vector<pid_t> threads_with_hits_;

@@ -121,7 +121,9 @@ Task<Status> LookUpName(Request& request, KernelNode parent, std::string name) {
   RenameBarrier::Guard barrier;
   if (HasErrorCode(attributes, ErrorCode::kNotFound)) {
     barrier = co_await mount.create_barrier.PrepareNegativeReply(request, parent, name);
-    if (barrier.use_count() == 0) PublishEntry(mount, parent, name, /*node=*/0);
+    // A create or a rename would end the row at once.
+    if (barrier.use_count() == 0 && !history.is_destination())
+      PublishMissingName(mount, parent, name);
   }
   // DirectoryTimeouts infers from /proc that a thread has the reply for a directory.
   if (file.id != 0 || !attributes) request.AllowThreadedReply();

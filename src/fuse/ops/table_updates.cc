@@ -7,11 +7,6 @@ namespace {
 
 constexpr size_t kMaxCallerCount = 16384;
 
-// The handlers answer these names by the caller, or without a grant.
-bool IsReservedName(std::string_view name) {
-  return name.starts_with(".epochfs-") || name == ".snapshots";
-}
-
 bool MayHaveFileRow(MountState& mount, KernelNode node, const pb::Attributes& attributes) {
   return S_ISREG(attributes.mode()) && node.alias_index() == 0 &&
          mount.file_nodes.GetNode(node.inode()).id == node.id && mount.kernel_sizes.IsIdle(node) &&
@@ -104,6 +99,16 @@ bool PublishEntry(MountState& mount, KernelNode parent, const std::string& name,
   if (!entry || entry->inode != node.inode()) return false;
   mount.reply_table.StoreEntry(parent, name, node, entry->lease);
   return true;
+}
+
+void PublishMissingName(MountState& mount, KernelNode parent, const std::string& name) {
+  if (!PublishEntry(mount, parent, name, /*node=*/0) ||
+      mount.reply_table.HasListing(parent.inode()))
+    return;
+  if (const std::optional<ExportedListing> listing =
+          mount.client.ExportListing(parent.inode(), ListingTable::kMaxNameCountPerDirectory)) {
+    mount.reply_table.StoreListing(parent, *listing);
+  }
 }
 
 void ApplyTableHits(MountState& mount, pid_t thread_id) {

@@ -14,6 +14,8 @@ struct MountState;
 bool PublishAttributes(MountState& mount, KernelNode node, const pb::Attributes& attributes);
 // `node` is 0 for a missing name.
 bool PublishEntry(MountState& mount, KernelNode parent, const std::string& name, KernelNode node);
+// The same for a missing name, and for all others if the client has the complete directory.
+void PublishMissingName(MountState& mount, KernelNode parent, const std::string& name);
 
 // Call at the start of each handler. Brings the record of its thread up to date.
 void ApplyTableHits(MountState& mount, pid_t thread_id);

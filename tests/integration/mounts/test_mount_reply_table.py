@@ -1,11 +1,13 @@
 """A mount answers repeated requests from a table, on several threads. No answer may be outdated."""
 
+import itertools
 import os
 import re
 import subprocess
 import sys
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
+from functools import partial
 from pathlib import Path
 
 import pytest
@@ -105,3 +107,41 @@ def test_repeated_calls_show_each_change(cluster: Cluster, is_change_local: bool
     (writer / "top").mkdir()
     with run_stat_loops(reader.path):
         wait_until(run_round, "the table has answered 20,000 requests")
+
+
+def read_request_count(address: str, operation: str) -> float:
+    pattern = rf'^epochfs_mount_request_seconds_count{{operation="{operation}"}} (.*)'
+    return float(re.findall(pattern, fetch_url(f"http://{address}/metrics"), re.M)[0])
+
+
+@pytest.mark.parametrize("is_change_local", [False, True])
+def test_missing_names_of_a_listed_directory_need_no_handler_until_they_exist(
+    cluster: Cluster, is_change_local: bool
+) -> None:
+    def has_listing(directory: Path) -> bool:
+        os.listdir(directory)
+        start_count = read_request_count(address, "lookup")
+        assert not any((directory / f"missing-{next(indexes)}").exists() for _ in range(100))
+        return read_request_count(address, "lookup") - start_count < 50
+
+    indexes = itertools.count()
+    address = cluster.get_node("map-0").address.partition(":")[0] + ":19999"
+    reader, other = cluster.mount("--metrics-address", address), cluster.mount()
+    writer = reader if is_change_local else other
+    # Each has its own directory, because a shard grants no listing soon after a revocation.
+    changes: dict[str, Callable[[Path], object]] = {
+        "create": Path.touch,
+        "mkdir": Path.mkdir,
+        "link": lambda path: os.link(path.with_name("file"), path),
+        "rename": lambda path: path.with_name("file").rename(path),
+    }
+    for name in changes:
+        (writer / name).mkdir()
+        (writer / name / "file").touch()
+    for name, create_entry in changes.items():
+        wait_until(partial(has_listing, reader / name), "the table has the listing")
+        assert (reader / name / "file").exists()
+        with pytest.raises(OSError, match="File name too long"):
+            (reader / name / ("x" * 256)).stat()
+        create_entry(writer / name / "new")
+        assert (reader / name / "new").exists()

@@ -1,4 +1,5 @@
 #include <map>
+#include <set>
 
 #include "client_fixture.h"
 #include "support/test_seeds.h"
@@ -17,6 +18,7 @@ class ExportedCopy final : public ExportObserver {
   // Compares the copy of `directory` with the client's current state, and then replaces it.
   void CheckAndRefresh(InodeId directory) {
     CheckAndRefreshAttributes(directory);
+    CheckAndRefreshListing(directory);
     for (const std::string name : kNames) {
       const auto copy = entries_.extract({directory, name});
       const std::optional<ExportedEntry> entry = client_.ExportEntry(directory, name);
@@ -33,8 +35,24 @@ class ExportedCopy final : public ExportObserver {
 
   uint64_t comparison_count = 0;
   uint64_t invalidation_count = 0;
+  uint64_t missing_name_count = 0;  // The comparisons of a name that a listing lacks.
 
  private:
+  // Keeps a listing until its invalidation, so that it collects the changed names.
+  void CheckAndRefreshListing(InodeId directory) {
+    if (!listings_.contains(directory)) {
+      if (const auto listing = client_.ExportListing(directory, kNames.size() + 2))
+        listings_[directory] = {listing->names.begin(), listing->names.end()};
+    }
+    const auto copy = listings_.find(directory);
+    for (const std::string name : kNames) {
+      if (copy == listings_.end() || copy->second.contains(name)) continue;
+      const std::optional<ExportedEntry> entry = client_.ExportEntry(directory, name);
+      ASSERT_TRUE(entry) << "name=" << name;
+      ASSERT_EQ(entry->inode, InodeId{}) << "name=" << name;
+      ++missing_name_count;
+    }
+  }
   void CheckAndRefreshAttributes(InodeId inode) {
     const auto copy = attributes_.extract(inode);
     const std::optional<ExportedAttributes> current = client_.ExportAttributes(inode);
@@ -52,14 +70,17 @@ class ExportedCopy final : public ExportObserver {
   }
   void InvalidateEntry(InodeId directory, std::string_view name) override {
     invalidation_count += entries_.erase({directory, std::string(name)});
+    if (listings_.contains(directory)) listings_[directory].emplace(name);
   }
   void InvalidateAllEntries(InodeId directory) override {
     for (const char* name : kNames) InvalidateEntry(directory, name);
+    listings_.erase(directory);
   }
 
   Client& client_;
   std::map<InodeId, ExportedAttributes> attributes_;
   std::map<std::pair<InodeId, std::string>, InodeId> entries_;
+  std::map<InodeId, std::set<std::string, std::less<>>> listings_;
 };
 
 Task<> RunRandomOperation(Runtime& runtime, Client& client, bool is_mostly_reading) {
@@ -104,6 +125,7 @@ Task<> RunRandomOperation(Runtime& runtime, Client& client, bool is_mostly_readi
 TEST(ExportTest, ExportedStateIsInvalidatedBeforeItChanges) {
   uint64_t comparison_count = 0;
   uint64_t invalidation_count = 0;
+  uint64_t missing_name_count = 0;
   for (const uint64_t seed : GetTestSeeds(/*default_seed_count=*/8)) {
     SCOPED_TRACE(testing::Message() << "reproduce with --seed=" << seed);
     Simulator simulator(seed);
@@ -126,9 +148,27 @@ TEST(ExportTest, ExportedStateIsInvalidatedBeforeItChanges) {
     }));
     comparison_count += copy.comparison_count;
     invalidation_count += copy.invalidation_count;
+    missing_name_count += copy.missing_name_count;
   }
   EXPECT_GT(comparison_count, 1000U);
   EXPECT_GT(invalidation_count, 100U);
+  EXPECT_GT(missing_name_count, 1000U);
+}
+
+using ExportListingTest = ClientTest;
+
+TEST_F(ExportListingTest, NeedsAllEntriesWithinTheLimit) {
+  const InodeId directory = simulator_.Run(MakeDirectory(second_, "directory")).value();
+  ASSERT_OK(simulator_.Run(WriteFile(second_, "directory/a", "")));
+  ASSERT_OK(simulator_.Run(WriteFile(second_, "directory/b", "")));
+  simulator_.RunFor(1s);
+  ASSERT_OK(simulator_.Run(StatPath(first_, "directory/a")));
+  EXPECT_FALSE(first_.ExportListing(directory, /*max_name_count=*/2));
+  ASSERT_OK(simulator_.Run(ListNames(first_, "directory")));
+  EXPECT_FALSE(first_.ExportListing(directory, /*max_name_count=*/1));
+  const std::optional<ExportedListing> listing = first_.ExportListing(directory, 2);
+  ASSERT_TRUE(listing);
+  EXPECT_EQ(listing->names, (std::vector<std::string_view>{"a", "b"}));
 }
 
 using ExportLeaseTest = ClientTest;

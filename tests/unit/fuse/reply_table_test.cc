@@ -98,6 +98,31 @@ TEST_F(ReplyTableTest, LookupNeedsTheEntryTheInodeAndTheSearchPermission) {
   EXPECT_EQ(LookUpName(kDirectory, "file"), kMiss);
 }
 
+TEST_F(ReplyTableTest, ListingAnswersNewMissingNamesUntilItsLeaseOrItsInvalidation) {
+  const auto store_listing = [&] {
+    table_.StoreListing(kDirectory, {.names = {"file", "other"}, .lease = kLease});
+  };
+  store_listing();
+  EXPECT_EQ(LookUpName(kDirectory, "new"), kNeedsSystemCall);
+  query_.creates_no_name = true;
+  EXPECT_EQ(LookUpName(kDirectory, "other"), kMiss);
+  ASSERT_EQ(LookUpName(kDirectory, "new"), kHit);
+  EXPECT_EQ(reply_.header.error, -ENOENT);
+  table_.InvalidateEntry(kDirectory.inode(), "new");
+  EXPECT_EQ(LookUpName(kDirectory, "new"), kMiss);
+  EXPECT_EQ(LookUpName(kDirectory, "newer"), kHit);
+  StoreInode(kDirectory, S_IFDIR | 0750);
+  EXPECT_EQ(LookUpName(kDirectory, "newer"), kMiss);
+  StoreInode(kDirectory, S_IFDIR | 0755);
+  table_.InvalidateAllEntries(kDirectory.inode());
+  EXPECT_EQ(LookUpName(kDirectory, "newer"), kMiss);
+  store_listing();
+  query_.time = kLease.expiry;
+  EXPECT_EQ(LookUpName(kDirectory, "newer"), kMiss);
+  table_.InvalidateAllRows();
+  EXPECT_FALSE(table_.HasListing(kDirectory.inode()));
+}
+
 TEST_F(ReplyTableTest, InexactRowMissesUntilItsHandlerHasTakenTheHitCount) {
   StoreInode(kDirectory, S_IFDIR | 0755, /*is_exact=*/false);
   query_.is_permission_check = true;
