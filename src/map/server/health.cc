@@ -233,7 +233,7 @@ void CheckGroups(const ClusterMap& map, bool is_coded, ProblemList& problems) {
 
 void CheckHolders(const ClusterMap& map, ProblemList& problems) {
   const std::vector<std::string> names = ListAbsentHolders(map);
-  if (names.size() < kReplicaCount) return;
+  if (names.empty()) return;
   problems.AddError(
       pb::HealthProblem::GROUPS_UNAVAILABLE,
       "after the forced restore, storage nodes that are down may have the only replicas of a group",

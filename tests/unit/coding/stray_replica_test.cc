@@ -90,6 +90,18 @@ TEST_P(StrayReplicaTest, ShardWaitsForTheHoldersOfItsJournal) {
   ExpectRecovery();
 }
 
+TEST_P(StrayReplicaTest, ShardWaitsForTheLastHolderIfTheOthersHaveLostTheirDisks) {
+  ASSERT_NO_FATAL_FAILURE(DrainOldNodes());
+  ASSERT_NO_FATAL_FAILURE(RestoreMap());
+  for (SimulatedProcess* node : GetNodes().subspan(kOldNodeCount, 2)) {
+    node->disk().RestoreSnapshot({});
+    node->Restart();
+  }
+  fixture_.simulator().RunFor(1min);
+  GetNodes().back()->Restart();
+  ExpectRecovery();
+}
+
 TEST_P(StrayReplicaTest, HoldersReplaceTheLostMembers) {
   ASSERT_NO_FATAL_FAILURE(DrainOldNodes());
   ASSERT_NO_FATAL_FAILURE(RestoreMap());
@@ -122,8 +134,11 @@ TEST_P(StrayReplicaTest, GroupsThatTheBackupLacksAreRecreated) {
 
 TEST_P(StrayReplicaTest, OperatorCanDeclareANodeLostThatTheMapLacks) {
   ASSERT_NO_FATAL_FAILURE(RestoreMap());
-  ASSERT_TRUE(IsWaitingForHolders(fixture_.map()));
-  ASSERT_OK(DeclareLost(*GetNodes().back()));
+  for (SimulatedProcess* node : GetNodes().subspan(kOldNodeCount)) {
+    fixture_.simulator().RunFor(10s);
+    ASSERT_TRUE(IsWaitingForHolders(fixture_.map()));
+    ASSERT_OK(DeclareLost(*node));
+  }
   EXPECT_TRUE(fixture_.RunUntil([&] { return !IsWaitingForHolders(fixture_.map()); }));
 }
 

@@ -104,8 +104,7 @@ bool StopWaitingForHolder(MapEditor& editor, std::string_view name) {
 
 void TryEndWaitForHolders(MapEditor& editor, const UsageTracker& usage) {
   const ClusterMap& map = editor.map();
-  if (!IsWaitingForHolders(map) || ListAbsentHolders(map).size() >= kReplicaCount ||
-      !usage.HasAllReports(map)) {
+  if (!IsWaitingForHolders(map) || !ListAbsentHolders(map).empty() || !usage.HasAllReports(map)) {
     return;
   }
   std::vector<StrayReplica> replicas;

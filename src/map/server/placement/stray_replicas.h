@@ -13,7 +13,7 @@ std::vector<std::string> ListAbsentHolders(const ClusterMap& map);
 // Returns false if the map does not wait for the node `name`.
 bool StopWaitingForHolder(MapEditor& editor, std::string_view name);
 
-// Once all but two possible holders have reported, one of any three complete replicas is known.
+// Waits for every possible holder, because one that has reported may have lost its disk.
 // Then makes the holders members or former members, from which the members catch up, and recreates
 // the groups that the map lacks.
 void TryEndWaitForHolders(MapEditor& editor, const UsageTracker& usage);
