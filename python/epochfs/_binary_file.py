@@ -3,6 +3,8 @@
 import io
 from typing import TYPE_CHECKING, Any
 
+from ._user_threads import get_user_threads
+
 if TYPE_CHECKING:
     from _typeshed import ReadableBuffer, WriteableBuffer
 
@@ -12,6 +14,7 @@ class BinaryFile(io.BufferedIOBase):
 
     def __init__(self, file: io.BufferedIOBase) -> None:
         self._file = file
+        self._user_threads = get_user_threads(file)
 
     def __getattr__(self, name: str) -> Any:
         return getattr(self._file, name)
@@ -42,6 +45,7 @@ class BinaryFile(io.BufferedIOBase):
         return self._file.readline(size)
 
     def write(self, buffer: "ReadableBuffer") -> int:
+        self._user_threads.add_current_thread()
         return self._file.write(buffer)
 
     def seek(self, offset: int, whence: int = io.SEEK_SET) -> int:

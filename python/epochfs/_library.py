@@ -11,6 +11,8 @@ from collections.abc import Callable, Generator
 from ctypes import c_char_p, c_int, c_int64, c_size_t, c_uint32, c_uint64, c_void_p
 from typing import Any, Self
 
+from ._user_threads import UserThreads
+
 PathArgument = str | bytes | os.PathLike[str]
 
 
@@ -209,6 +211,7 @@ class Handle:
         self._process_id = os.getpid()
         self._shared_condition = threading.Condition()
         self._calling_thread_ids: dict[object, int] = {}  # By call.
+        self.user_threads = UserThreads()
         self.is_closed = False
         self._children: set[Handle] = set()
         self._parent = parent
@@ -225,6 +228,7 @@ class Handle:
         if self.is_inherited():
             raise ValueError(f"the connection belongs to process {self._process_id}: connect again")
         call = object()
+        self.user_threads.add_current_thread()
         try:
             with self._condition:
                 if self.is_closed:

@@ -7,6 +7,8 @@ import threading
 from collections.abc import Callable
 from typing import IO, Any
 
+from ._user_threads import get_user_threads
+
 
 def _add_locking(method: Callable[..., Any]) -> Any:
     @functools.wraps(method)
@@ -15,7 +17,7 @@ def _add_locking(method: Callable[..., Any]) -> Any:
             if not file._lock.acquire(blocking=False):
                 raise ValueError(f"the file belongs to process {file._process_id}: open it again")
             file._lock.release()
-        file._user_thread_ids.add(threading.get_ident())
+        file._user_threads.add_current_thread()
         with file._lock:
             return method(file, *arguments)
 
@@ -29,9 +31,7 @@ class TextFile(io.TextIOWrapper):
         self, buffer: IO[bytes], encoding: str, errors: str | None, newline: str | None
     ) -> None:
         self._lock = threading.RLock()  # These methods call each other.
-        # A decompressor has no raw file, and the exit does not close it.
-        raw_file = getattr(buffer, "raw", None)
-        self._user_thread_ids: set[int] = getattr(raw_file, "_user_thread_ids", set())
+        self._user_threads = get_user_threads(buffer)
         self._process_id = os.getpid()
         super().__init__(buffer, encoding, errors, newline)
 

@@ -4,7 +4,6 @@ import contextlib
 import ctypes
 import io
 import os
-import sys
 import threading
 import weakref
 from collections.abc import Callable, Iterator
@@ -27,6 +26,7 @@ from ._library import (
     encode_string,
 )
 from ._text_file import TextFile
+from ._user_threads import ThreadIds, list_other_threads
 from ._worker_exit import register_worker_exit_handler
 from .file import RawFile
 
@@ -86,7 +86,7 @@ class Client(HandleOwner):
         self._close_lock = threading.RLock()
         self._is_closing = False
         self._retained_files: list[Any] = []
-        self._daemon_thread_ids: set[int] = set()  # Of the threads that run during the exit.
+        self._daemon_threads: ThreadIds = {}  # Those that run during the exit.
         # Without a disconnect, other clients would wait for this one's lease to expire.
         self._unregister_exit_handler = register_exit_handlers(self._defer_close, self._finish_exit)
         self._unregister_worker_exit_handler = register_worker_exit_handler(self._close_at_exit)
@@ -235,15 +235,28 @@ class Client(HandleOwner):
         return [
             file
             for file in self._list_writable_files()
-            if self._daemon_thread_ids.isdisjoint(file._user_thread_ids) != is_shared
+            if file._user_threads.includes_any(self._daemon_threads) == is_shared
         ]
 
+    def _has_foreign_wrapper(self) -> bool:
+        """Nothing records the threads that use a wrapper such as a GzipFile."""
+        own_ids = set()
+        for file in _list_files(self._open_files):
+            own_ids |= {id(file), id(file._file if isinstance(file, BinaryFile) else file.buffer)}
+        wrappers = list_file_wrappers(self._list_writable_files())
+        return not own_ids.issuperset(map(id, wrappers))
+
     def _can_defer_close(self) -> bool:
-        return will_finalize_modules() and not self._handle.is_inherited()
+        if not will_finalize_modules() or self._handle.is_inherited():
+            return False
+        self._daemon_threads = list_other_threads()
+        is_shared = self._handle.user_threads.includes_any(self._daemon_threads) or bool(
+            self._list_files_at_exit(is_shared=True)
+        )
+        return not (is_shared and self._has_foreign_wrapper())
 
     def _defer_close(self) -> None:
         if self._can_defer_close():
-            self._daemon_thread_ids = sys._current_frames().keys() - {threading.get_ident()}
             # Otherwise the garbage collector could close a file before its wrapper or its user.
             raw_files = self._list_writable_files()
             self._retained_files = raw_files + list_file_wrappers(raw_files)

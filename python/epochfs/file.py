@@ -9,6 +9,7 @@ import threading
 from typing import TYPE_CHECKING
 
 from ._library import Attributes, Handle, PathArgument, check_range, encode_string
+from ._user_threads import UserThreads
 
 if TYPE_CHECKING:
     from _typeshed import ReadableBuffer, WriteableBuffer
@@ -28,7 +29,8 @@ class RawFile(io.RawIOBase):
         self.name = os.fsdecode(path)
         self.mode = {os.O_RDONLY: "rb", os.O_WRONLY: "wb"}.get(flags & os.O_ACCMODE, "rb+")
         self._client = client
-        self._user_thread_ids: set[int] = set()  # Of all threads that have used it or its buffer.
+        self._user_threads = UserThreads()  # Also those of its buffer.
+        self._user_threads.add_current_thread()
         self._flags = flags
         self._position_lock = threading.RLock()  # A signal handler may use the file too.
         try:
@@ -141,7 +143,7 @@ class RawFile(io.RawIOBase):
     def _call_function(
         self, name: str, *arguments: object, results: list[int] | None = None
     ) -> int:
-        self._user_thread_ids.add(threading.get_ident())
+        self._user_threads.add_current_thread()
         if self.closed:
             raise ValueError(f"{name} on the closed file {self.name!r}")
         return self._client.call_function(name, self._open_results[0], *arguments, results=results)

@@ -120,6 +120,36 @@ threading.Thread(target=list, args=[map(operator.call, steps)], daemon=True).sta
 event.wait()
 """
 
+COMPRESSING_DAEMON_PROGRAM = """
+import bz2, epochfs, gzip, sys, threading
+client, event = epochfs.Client(sys.argv[1]), threading.Event()
+result = gzip.open(client.open("/result.gz", "wb"), "wb")
+result.write(b"text")
+log = bz2.open(client.open("/log.bz2", "wb"), "wb")
+def write_log():
+    client.stat("/")
+    while True:
+        log.write(bytes(100_000))
+        event.set()
+threading.Thread(target=write_log, daemon=True).start()
+event.wait()
+"""
+
+REUSED_THREAD_ID_PROGRAM = """
+import epochfs, sys, threading, time
+class Report:
+    def __init__(self):
+        self.write = epochfs.Client(sys.argv[1]).open("/reused-id", "w").write
+    def __del__(self):
+        self.write("xt")
+report = Report()
+worker = threading.Thread(target=report.write, args=["te"])
+worker.start()
+worker.join()
+time.sleep(0.1)  # The C library reuses an id only after its thread has exited.
+threading.Thread(target=time.sleep, args=[60], daemon=True).start()
+"""
+
 LATE_FILES_PROGRAM = """
 import epochfs, gzip, sys, threading, time
 client = epochfs.Client(sys.argv[1])
@@ -213,6 +243,22 @@ def test_destructor_of_a_global_object_can_write_beside_a_daemon_thread(
     for path in "/destructor-and-daemon", "/daemon-log":
         with client.open(path) as file:
             assert file.read() == "text", path
+
+
+def test_exit_flushes_beside_a_daemon_thread_that_compresses(
+    shared_cluster: Cluster, client: Client
+) -> None:
+    run_python(COMPRESSING_DAEMON_PROGRAM, shared_cluster)
+    with client.open("/result.gz", "rb") as file:
+        assert gzip.decompress(file.read()) == b"text"
+
+
+def test_destructor_can_write_beside_a_daemon_thread_with_a_reused_id(
+    shared_cluster: Cluster, client: Client
+) -> None:
+    run_python(REUSED_THREAD_ID_PROGRAM, shared_cluster)
+    with client.open("/reused-id") as file:
+        assert file.read() == "text"
 
 
 def test_client_disconnects_after_the_destructors(shared_cluster: Cluster, client: Client) -> None:
