@@ -8,7 +8,8 @@ the next writeback failed although no page had taken any of it.
 **Rule.** Only writebacks count against the reserve for writebacks.
 
 **Fix.** A node counts the bytes that clients' writebacks have added above the limit for file data. While that is below the reserve, it admits them up to the limit of repair. The feed archive and
-repair, with compaction, leave the unused part free, so checkpoints and journals keep their reserves. The count falls with the node's usage. After a start it is unknown, and counts as used.
+repair, with compaction, leave the unused part free, so checkpoints and journals keep their reserves. The count falls with the node's usage. After a start it is 0: counting it as used lost
+stores in an independent test, by a model, and the limit of repair still bounds what several starts can add.
 
 | Rejected option | Why |
 | --- | --- |

@@ -117,8 +117,8 @@ class LocalStore {
   bool is_full_ = false;
   bool is_namespace_full_ = false;
   uint64_t refused_bytes_ = 0;  // Of the largest file data record refused since is_full_ was set.
-  // An upper bound of the writebacks above the limit for file data. It is unknown after a start.
-  uint64_t writeback_bytes_ = limits_.page_reserve();
+  // The writebacks since the start that may be above the limit for file data.
+  uint64_t writeback_bytes_ = 0;
   TimePoint disk_full_expiry_time_ = TimePoint::min();
   Condition full_flag_changed_;
   Status failure_;

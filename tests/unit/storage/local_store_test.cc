@@ -256,16 +256,19 @@ TEST_F(LocalStoreTest, ExhaustsSpaceClassesInOrderWithinTheQuota) {
 }
 
 TEST_F(LocalStoreTest, OtherClassesLeaveTheReserveOfMappedPages) {
+  uint64_t number = 2;  // Every third segment is in the data pool.
+  const auto fill_class = [&](pb::SpaceClass space_class, bool is_writeback) -> Task<uint64_t> {
+    const uint64_t used_bytes = store().GetUsedBytes();
+    while (co_await Append(number += 3, 0, 100'000, space_class, LogKind::kData, is_writeback)) {
+    }
+    co_return store().GetUsedBytes() - used_bytes;
+  };
   RunInStore([&]() -> Task<> {
-    uint64_t number = 2;  // Every third segment is in the data pool.
-    const auto fill_class = [&](pb::SpaceClass space_class, bool is_writeback) -> Task<uint64_t> {
-      const uint64_t used_bytes = store().GetUsedBytes();
-      while (co_await Append(number += 3, 0, 100'000, space_class, LogKind::kData, is_writeback)) {
-      }
-      co_return store().GetUsedBytes() - used_bytes;
-    };
     for (int value = pb::SpaceClass_MIN; value <= pb::SPACE_CLASS_REPAIR; ++value)
       EXPECT_GT(co_await fill_class(pb::SpaceClass(value), /*is_writeback=*/false), kMiB);
+  });
+  Reopen();
+  RunInStore([&]() -> Task<> {
     const uint64_t page_bytes =
         co_await fill_class(pb::SPACE_CLASS_MAPPED_PAGES, /*is_writeback=*/true);
     EXPECT_GT(page_bytes, kMiB);
