@@ -25,15 +25,15 @@ void JoinAcrossGaps(std::vector<LostRange>& ranges, uint64_t gap_limit, size_t e
 
 }  // namespace
 
-void JoinLostRanges(std::vector<LostRange>& ranges) {
+void JoinLostRanges(std::vector<LostRange>& ranges, size_t max_count) {
   std::ranges::sort(ranges, {}, &LostRange::offset);
   JoinAcrossGaps(ranges, /*gap_limit=*/1, /*equal_gap_count=*/0);
-  if (ranges.size() <= kMaxLostRangeCount) return;
+  if (ranges.size() <= max_count) return;
   std::vector<uint64_t> gaps;
   for (size_t index = 1; index < ranges.size(); ++index)
     gaps.push_back(ranges[index].offset - ranges[index - 1].end_offset);
   std::ranges::sort(gaps);
-  gaps.resize(ranges.size() - kMaxLostRangeCount);
+  gaps.resize(ranges.size() - max_count);
   JoinAcrossGaps(ranges, gaps.back(), std::ranges::count(gaps, gaps.back()));
 }
 

@@ -16,9 +16,9 @@ struct LostRange {
   uint64_t end_offset = 0;
 };
 
-// Sorts `ranges`, and joins those that touch. If more than kMaxLostRangeCount remain, it also joins
+// Sorts `ranges`, and joins those that touch. If more than `max_count` remain, it also joins
 // those with the smallest gaps.
-void JoinLostRanges(std::vector<LostRange>& ranges);
+void JoinLostRanges(std::vector<LostRange>& ranges, size_t max_count = kMaxLostRangeCount);
 
 // Requires a result of JoinLostRanges that is not empty.
 pb::AttributeChanges EncodeLostRanges(std::span<const LostRange> ranges);

@@ -11,6 +11,7 @@
 #include "metadata/files/stream_table.h"
 #include "metadata/files/unreadable_ranges.h"
 #include "metadata/tables/extent_table.h"
+#include "protocol/lost_ranges.h"
 #include "protocol/permissions.h"
 #include "stream/extent_map.h"
 
@@ -119,9 +120,14 @@ Status FileOperations::ChangeContent(Transaction& transaction, pb::StoredInode& 
   RETURN_IF_ERROR(UpdateUnreadableRanges(inode, changes));
   if (changes.lost_length() != 0) {
     const ShardId shard_id = GetShard(InodeId{attributes.inode()});
-    // A full metadata or feed pool must not refuse it: readers would get the old bytes.
-    transaction.DeclareSmallDataRemoval();
-    MarkRangesUnreadable(inode, changes, MakeSegmentId(shard_id, transaction.AllocateId()));
+    // A full metadata or feed pool must not refuse it, or readers would get the old bytes. It then
+    // uses the journal's reserve, so it must keep the row small.
+    constexpr size_t kMaxRangeCountWithoutSpace = 4;
+    const Status space = transaction.ReserveSpace();
+    if (!HasErrorCode(space, ErrorCode::kNoSpace)) RETURN_IF_ERROR(space);
+    if (!space) transaction.DeclareSmallDataRemoval();
+    MarkRangesUnreadable(inode, changes, space ? kMaxLostRangeCount : kMaxRangeCountWithoutSpace,
+                         MakeSegmentId(shard_id, transaction.AllocateId()));
   }
   const uint64_t old_size = attributes.size();
   const uint64_t size = GetSizeAfterChanges(old_size, changes);

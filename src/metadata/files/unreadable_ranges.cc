@@ -65,13 +65,13 @@ void MarkContentUnreadable(pb::StoredInode& inode, const ExtentMap& final_extent
 }
 
 void MarkRangesUnreadable(pb::StoredInode& inode, const pb::AttributeChanges& changes,
-                          SegmentId loss_segment_id) {
+                          size_t max_range_count, SegmentId loss_segment_id) {
   std::vector<LostRange> ranges = DecodeLostRanges(changes, inode.attributes().size());
   if (ranges.empty()) return;
   pb::FileContent& content = *inode.mutable_content();
   for (const pb::Extent& range : content.unreadable_ranges())
     ranges.push_back({range.offset(), range.offset() + range.length()});
-  JoinLostRanges(ranges);
+  JoinLostRanges(ranges, max_range_count);
   ExtentMap range_map;
   for (const LostRange& range : ranges)
     range_map.Insert(MakeLostRange(range.offset, range.end_offset));

@@ -17,9 +17,9 @@ namespace epochfs {
 void MarkContentUnreadable(pb::StoredInode& inode, const ExtentMap& final_extents,
                            SegmentId loss_segment_id);
 
-// The same for the lost ranges in `changes`. If the file has too many, it joins the closest ones.
+// The same for the lost ranges in `changes`. Beyond `max_range_count`, it joins the closest ones.
 void MarkRangesUnreadable(pb::StoredInode& inode, const pb::AttributeChanges& changes,
-                          SegmentId loss_segment_id);
+                          size_t max_range_count, SegmentId loss_segment_id);
 
 // Removes the range of the new `extent` unless that splits a range. It is readable in either case.
 void MarkExtentReadable(pb::FileContent& content, const pb::Extent& extent);

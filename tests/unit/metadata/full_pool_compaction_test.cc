@@ -1,6 +1,7 @@
 #include <fcntl.h>
 
 #include "feed/feed_consumer.h"
+#include "protocol/lost_ranges.h"
 #include "support/client_files.h"
 #include "support/simulated_cluster.h"
 
@@ -119,12 +120,17 @@ TEST_F(FullPoolCompactionTest, FreesGarbageWhileTheFeedPoolIsFull) {
     ASSERT_TRUE(directory || HasErrorCode(directory, ErrorCode::kNoSpace));
     simulator.RunFor(100ms);
   }
-  // A report of lost stores is not refused either.
+  // A report of lost stores is not refused either, but its ranges are joined to keep the row small.
   ASSERT_OK_AND_ASSIGN(const pb::Attributes file, simulator.Run(StatPath(client, paths.back())));
-  pb::AttributeChanges loss;
-  loss.set_lost_length(1);
+  std::vector<LostRange> ranges;
+  for (uint64_t offset = 0; offset < 1000; offset += 10) ranges.push_back({offset, offset + 1});
+  const pb::AttributeChanges loss = EncodeLostRanges(ranges);
   ASSERT_OK(simulator.Run(client.SetAttributes(GetSuperuser(), InodeId{file.inode()}, loss)));
-  EXPECT_ERROR(simulator.Run(ReadFile(client, paths.back())), ErrorCode::kIo);
+  ASSERT_OK_AND_ASSIGN(const FileHandle handle,
+                       simulator.Run(OpenFileHandle(client, paths.back(), O_RDONLY)));
+  for (const uint64_t offset : {0, 5, 990})
+    EXPECT_ERROR(simulator.Run(client.Read(handle, offset, 1)), ErrorCode::kIo);
+  EXPECT_OK(simulator.Run(client.Read(handle, 991, 1)));
   paths.pop_back();
   ASSERT_NO_FATAL_FAILURE(TruncateFiles(1));
   ExpectSpaceReclaimed(1);
