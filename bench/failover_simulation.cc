@@ -1,7 +1,10 @@
-// Simulates the loss of one of 32 metadata servers, whose successor has a limited packet rate.
-// Each of 250 clients stands for 16, so its packets cost 16 times as much there. The clients have a
-// session on every shard, and run the main job's tasks at the design rate, but with one file each.
-// Each argument is the cost of one packet in microseconds. See journal/failover-herd.md.
+// Simulates 32 metadata servers, one of which has a limited packet rate. Each of 250 clients stands
+// for 16, so its packets cost 16 times as much there. The clients have a session on every shard,
+// and run the main job's tasks at the design rate. See journal/failover-herd.md.
+//
+// Usage: failover_simulation CASE PACKET_MICROSECONDS FILES_PER_TASK, where CASE is one of:
+//   failover    that server takes over the shard of a lost one;
+//   starvation  the limit applies for 5 s, and no server fails.
 #include "support/client_files.h"
 #include "support/namespace_fixture.h"
 
@@ -16,14 +19,15 @@ constexpr ShardId kFailedShardId{5};
 
 class FailoverSimulation {
  public:
-  explicit FailoverSimulation(uint64_t seed)
+  FailoverSimulation(uint64_t seed, int file_count)
       : fixture_({.shard_count = kShardCount,
                   .metadata_server_count = kShardCount,
                   .storage_node_count = 15},
-                 {}, seed, kClientCount) {
+                 {}, seed, kClientCount),
+        file_count_(file_count) {
     std::map<ShardId, std::string> parents_by_shard;
     while (parents_.size() < size_t{4} * kShardCount) {
-      const std::string& path = parents_.emplace_back(fmt::format("/p{}", parents_.size()));
+      const std::string& path = parents_.emplace_back(fmt::format("/a/p{}", parents_.size()));
       CHECK(simulator_.Run(MakeDirectory(*fixture_.clients()[0], path)).has_value());
       parents_by_shard[GetShard(fixture_.GetInodeId(path))] = path;
     }
@@ -38,7 +42,7 @@ class FailoverSimulation {
     simulator_.Run(tasks_.Join());
   }
 
-  void MeasureFailover(Duration packet_duration) {
+  void MeasureCase(bool has_failover, Duration packet_duration) {
     bool should_stop = false;
     tasks_.Spawn([&]() -> Task<> {
       int task_number = 0;
@@ -50,20 +54,23 @@ class FailoverSimulation {
     simulator_.RunFor(7s);
     const SimulatedProcess& successor = cluster_.GetStandbyServer(kFailedShardId);
     LimitPacketRate(successor, packet_duration);
-    simulator_.RunFor(1s);
+    if (has_failover) simulator_.RunFor(1s);
 
     const double initial_count = CountWritesPerClient(successor);
     const uint64_t takeover_count = simulator_.GetTracePointCount("shard.serving");
     const uint64_t failover_count = simulator_.GetTracePointCount("map.shard_failover");
     const Duration fault_time = simulator_.elapsed();
     stalls_.clear();
-    network_.Isolate(cluster_.GetActiveServer(kFailedShardId));
-    CHECK(simulator_.RunUntil(
-        [&] { return simulator_.GetTracePointCount("shard.serving") > takeover_count; }));
+    if (has_failover) {
+      network_.Isolate(cluster_.GetActiveServer(kFailedShardId));
+      CHECK(simulator_.RunUntil(
+          [&] { return simulator_.GetTracePointCount("shard.serving") > takeover_count; }));
+    }
     const Duration outage = simulator_.elapsed() - fault_time;
     const double outage_count = CountWritesPerClient(successor) - initial_count;
     simulator_.RunFor(std::max(5s - outage, 0ns));
     const double total_count = CountWritesPerClient(successor) - initial_count;
+    if (!has_failover) LimitPacketRate(successor, 0s);
     simulator_.RunFor(3s);
     should_stop = true;
     simulator_.Run(tasks_.Join());
@@ -111,18 +118,22 @@ class FailoverSimulation {
     Client& writer = fixture_.DrawClient();
     Client& reader = fixture_.DrawClient();
     const std::string directory = fmt::format("{}/t{}", DrawParent(), task_number);
-    const std::string path = directory + "/f0";
+    std::vector<std::string> paths;
     co_await MeasureCall(MakeDirectory(writer, directory));
-    co_await MeasureCall(WriteFile(writer, directory + "/tmp", "x"));
-    co_await MeasureCall(RenamePath(writer, directory + "/tmp", path));
+    for (int index = 0; index < file_count_; ++index) {
+      paths.push_back(fmt::format("{}/f{}", directory, index));
+      co_await MeasureCall(WriteFile(writer, directory + "/tmp", "x"));
+      co_await MeasureCall(RenamePath(writer, directory + "/tmp", paths.back()));
+    }
     co_await MeasureCall(ListNames(reader, directory));
-    co_await MeasureCall(ReadFile(reader, path));
+    for (const std::string& path : paths) co_await MeasureCall(ReadFile(reader, path));
     co_await MeasureCall(StatPath(reader, DrawParent()));
     co_await simulator_.driver().Sleep(5s);
-    co_await MeasureCall(UnlinkPath(writer, path));
+    for (const std::string& path : paths) co_await MeasureCall(UnlinkPath(writer, path));
   }
 
   NamespaceFixture fixture_;
+  int file_count_;
   Simulator& simulator_ = fixture_.simulator();
   SimulatedCluster& cluster_ = fixture_.cluster();
   SimulatedNetwork& network_ = simulator_.network();
@@ -135,8 +146,9 @@ class FailoverSimulation {
 }  // namespace epochfs
 
 int main(int argc, char** argv) {
-  for (int index = 1; index < argc; ++index) {
-    epochfs::FailoverSimulation(epochfs::GetTestSeeds(1).front())
-        .MeasureFailover(std::chrono::microseconds(std::stoi(argv[index])));
-  }
+  const std::vector<std::string> arguments(argv + 1, argv + argc);
+  CHECK(arguments.size() == 3 && (arguments[0] == "failover" || arguments[0] == "starvation"),
+        "expected the arguments failover|starvation PACKET_MICROSECONDS FILES_PER_TASK");
+  epochfs::FailoverSimulation(epochfs::GetTestSeeds(1).front(), std::stoi(arguments[2]))
+      .MeasureCase(arguments[0] == "failover", std::chrono::microseconds(std::stoi(arguments[1])));
 }

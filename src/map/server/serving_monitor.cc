@@ -54,8 +54,6 @@ std::optional<pb::HealthProblem> DescribeFinding(Symptom symptom, const std::str
   std::unreachable();
 }
 
-}  // namespace
-
 std::string_view DescribeSymptom(Symptom symptom) {
   switch (symptom) {
     case Symptom::kHungDisk:
@@ -75,6 +73,8 @@ std::string_view DescribeSymptom(Symptom symptom) {
   }
   std::unreachable();
 }
+
+}  // namespace
 
 void HoldDown::Restart(Duration now) {
   if (!IsRunning(now)) {
@@ -220,6 +220,7 @@ ServingMonitor::Evidence ServingMonitor::CollectEvidence(const ClusterMap& map,
 void ServingMonitor::ApplyVerdict(const Evidence& evidence, size_t index, Verdict verdict) {
   const std::string& name = evidence.names[index];
   ServerState& state = states_[name];
+  state.cause_description.clear();
   absl::btree_set<Symptom> present_symptoms;
   const auto track_finding = [&](const Finding& finding, bool has_reached_limit) {
     const auto& [symptom, peer_indexes] = finding;
@@ -232,6 +233,7 @@ void ServingMonitor::ApplyVerdict(const Evidence& evidence, size_t index, Verdic
     }
     std::optional<pb::HealthProblem> problem = DescribeFinding(symptom, name, JoinNames(others));
     if (!problem) return;
+    if (symptom == verdict.cause) state.cause_description = problem->message();
     state.symptoms[symptom].RecordPresence(*std::move(problem), has_reached_limit, now_);
     present_symptoms.insert(symptom);
   };
@@ -265,6 +267,11 @@ Fitness ServingMonitor::GetFitness(const std::string& server_name) const {
 std::optional<Symptom> ServingMonitor::FindFault(const std::string& server_name) const {
   if (GetFitness(server_name) != Fitness::kFaulty) return std::nullopt;
   return states_.at(server_name).verdict.cause;
+}
+
+std::string ServingMonitor::DescribeFault(const std::string& server_name, Symptom symptom) const {
+  const std::string& details = states_.at(server_name).cause_description;
+  return fmt::format("{}{}{}", DescribeSymptom(symptom), details.empty() ? "" : ": ", details);
 }
 
 std::vector<pb::HealthProblem> ServingMonitor::ListProblems() const {

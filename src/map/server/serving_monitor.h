@@ -55,6 +55,9 @@ class ServingMonitor {
   Fitness GetFitness(const std::string& server_name) const;
   // Returns nullopt unless the server's fitness is kFaulty.
   std::optional<Symptom> FindFault(const std::string& server_name) const;
+  // Completes "because ..." in the log of a failover, for the result of FindFault. It names the
+  // other ends of the bad links.
+  std::string DescribeFault(const std::string& server_name, Symptom symptom) const;
   // Returns the problems for `epochfs status`.
   std::vector<pb::HealthProblem> ListProblems() const;
 
@@ -65,6 +68,7 @@ class ServingMonitor {
   };
   struct ServerState {
     Verdict verdict;
+    std::string cause_description;  // Of verdict.cause, or empty.
     std::optional<Duration> fault_start_time;
     HoldDown exclusion{/*min_duration=*/2min, /*max_duration=*/1h};
     absl::btree_map<Symptom, SymptomTracker> symptoms;
@@ -95,8 +99,5 @@ class ServingMonitor {
 inline Duration GetShardStall(const pb::ShardReport& report) {
   return std::max(report.journal_stall_ms(), report.checkpoint_stall_ms()) * 1ms;
 }
-
-// Completes "because ..." in the log of a failover.
-std::string_view DescribeSymptom(Symptom symptom);
 
 }  // namespace epochfs

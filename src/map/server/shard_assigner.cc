@@ -121,6 +121,7 @@ ShardAssigner::Cost ShardAssigner::GetCost(const pb::ShardAssignment& shard, con
           .needs_restore = is_active_role && !is_standby,
           .leaves_load_unbalanced = !is_active_role && !IsNeededForBalance(shard, server),
           .shares_failure_domain = SharesFailureDomain(shard, server),
+          .is_slow = IsSlow(server.instance_id()),
           .active_count = is_active_role ? load.active_count : 0,
           .role_count = load.active_count + load.standby_count - (is_standby ? 1 : 0)};
 }
@@ -235,12 +236,16 @@ void ShardAssigner::ReconcileActive(const pb::ShardAssignment& shard) {
   if (standby != nullptr && report != nullptr && report->is_ready() && serving_.has_all_reports() &&
       WouldBalanceLoad(shard, *standby)) {
     runtime_.ReachTracePoint("map.shard_moved");
-    const bool is_slow = IsSlow(shard.active().instance_id());
-    if (is_slow) {
+    std::string reason = "that server has fewer shards";
+    if (const auto slowness =
+            slow_servers_.FindSlowness(InstanceId{shard.active().instance_id()})) {
+      reason = fmt::format("its server is slow: {} has heartbeat_delay_ms={} median_ms={}",
+                           shard.active().name(), slowness->latency / 1ms,
+                           slowness->median_latency / 1ms);
       shard_states_[shard.shard_id()].next_slow_move_time =
           detector_.observed_time() + kMinSlowMoveInterval;
     }
-    SetActive(shard, *standby, is_slow ? "its server is slow" : "that server has fewer shards");
+    SetActive(shard, *standby, reason);
   }
 }
 
@@ -263,7 +268,8 @@ void ShardAssigner::FailOver(const pb::ShardAssignment& shard, std::optional<Sym
     return;
   runtime_.ReachTracePoint("map.shard_failover");
   if (IsPacketLoss(fault)) state.lossy_move_hold_down.Restart(now);
-  SetActive(shard, *successor, fault ? DescribeSymptom(*fault) : "its server is down");
+  SetActive(shard, *successor,
+            fault ? serving_.DescribeFault(shard.active().name(), *fault) : "its server is down");
 }
 
 void ShardAssigner::ReconcileStandby(const pb::ShardAssignment& shard) {
@@ -288,7 +294,11 @@ void ShardAssigner::ReconcileStandby(const pb::ShardAssignment& shard) {
   if (const auto fault = serving_.FindFault(standby->name());
       !fault || fault == Symptom::kStalledShard)
     cost.fitness = Fitness::kHealthy;
-  if (best_cost < cost) SetStandby(shard, best);
+  Duration& next_slow_standby_time = shard_states_[shard.shard_id()].next_slow_standby_time;
+  if (detector_.observed_time() < next_slow_standby_time) cost.is_slow = false;
+  if (best_cost >= cost) return;
+  if (cost.is_slow) next_slow_standby_time = detector_.observed_time() + kMinSlowMoveInterval;
+  SetStandby(shard, best);
 }
 
 void ShardAssigner::SetActive(const pb::ShardAssignment& shard, const Server& server,

@@ -46,7 +46,8 @@ class ShardAssigner {
     bool needs_restore = false;           // Counted only for the active role.
     bool leaves_load_unbalanced = false;  // Counted only for the standby role.
     bool shares_failure_domain = false;   // With the current active server.
-    int active_count = 0;                 // Counted only for the active role.
+    bool is_slow = false;
+    int active_count = 0;  // Counted only for the active role.
     int role_count = 0;
     auto operator<=>(const Cost&) const = default;
   };
@@ -55,6 +56,7 @@ class ShardAssigner {
     std::optional<Duration> failure_time;  // Since when it has needed another server.
     // Until when it does not leave a slow or a lossy server again. Its own load may be the cause.
     Duration next_slow_move_time{};
+    Duration next_slow_standby_time{};  // The same for its standby, whose restore is a load too.
     HoldDown lossy_move_hold_down{/*min_duration=*/15s, /*max_duration=*/10min};
   };
 

@@ -1,5 +1,7 @@
 #include "metadata/namespace/directory_placement.h"
 
+#include <absl/container/flat_hash_map.h>
+
 #include <algorithm>
 #include <cmath>
 
@@ -18,19 +20,44 @@ constexpr Duration kSampleInterval = 500ms;
 constexpr uint32_t kMaxSampleSize = 32;
 // A slow shard's commit latency exceeds 1.5 times the median by this margin.
 constexpr Duration kSlowLatencyMargin = 5ms;
+// After a takeover, a shard has a backlog but no load figures yet. It counts as slow for this long.
+constexpr Duration kTakeoverBacklogDuration = 3s;
+constexpr Duration kTakeoverCommitLatency = 1s;
 
 const Counter kOffloadCount("epochfs_directories_offloaded_total",
                             "New directories placed on another shard because of load.");
+
+// The shards of a server share its event loop and its network. Returns the number of shards on
+// this shard's server, relative to their mean number rounded down.
+double GetLoadWeight(const ShardContext& context) {
+  const ClusterMap& map = context.map();
+  absl::flat_hash_map<std::string_view, int> shard_counts;
+  for (const pb::ShardAssignment& shard : map.shards()) ++shard_counts[shard.active().name()];
+  const size_t mean_count = map.shard_count() / shard_counts.size();
+  return shard_counts[map.FindShard(context.shard_id)->active().name()] /
+         static_cast<double>(mean_count);
+}
 
 }  // namespace
 
 DirectoryPlacement::DirectoryPlacement(const ShardContext& context)
     : context_(context), spread_count_(ToInteger(context.shard_id)) {}
 
+void DirectoryPlacement::HandleTakeover() {
+  backlog_end_time_ = context_.runtime.GetDeadline(kTakeoverBacklogDuration);
+  sampling_.Spawn(SamplePeerLoads());  // Its answers would be late behind the backlog.
+}
+
+Duration DirectoryPlacement::GetCommitLatency() const {
+  const Duration latency = context_.store.GetCommitLatency();
+  return context_.runtime.GetTime() < backlog_end_time_ ? std::max(latency, kTakeoverCommitLatency)
+                                                        : latency;
+}
+
 void DirectoryPlacement::CountRequest() {
   ++request_count_;
   DecayLoad();
-  requests_per_second_ += 1 / ToSeconds(kLoadTimeConstant);
+  requests_per_second_ += load_weight_ / ToSeconds(kLoadTimeConstant);
 }
 
 ShardId DirectoryPlacement::ChooseShard(uint32_t depth) {
@@ -81,20 +108,21 @@ bool DirectoryPlacement::CanTakeLoad(const PeerLoad& peer, double mean_load) con
 }
 
 void DirectoryPlacement::ClassifyLatencies() {
-  std::vector latencies{context_.store.GetCommitLatency()};
+  std::vector latencies{GetCommitLatency()};
   for (const PeerLoad& peer : peer_loads_) latencies.push_back(peer.commit_latency);
   const auto median = latencies.begin() + (std::ssize(latencies) - 1) / 2;
   std::ranges::nth_element(latencies, median);
   max_normal_latency_ = *median * 3 / 2 + kSlowLatencyMargin;
-  is_slow_ = context_.store.GetCommitLatency() > max_normal_latency_;
+  is_slow_ = GetCommitLatency() > max_normal_latency_;
 }
 
 Task<Result<pb::GetShardLoadResponse>> DirectoryPlacement::GetShardLoad(
     CallContext& /*call*/, pb::GetShardLoadRequest& /*request*/) {
   DecayLoad();
+  load_weight_ = GetLoadWeight(context_);
   pb::GetShardLoadResponse response;
   response.set_requests_per_second(requests_per_second_);
-  response.set_commit_latency_ns(context_.store.GetCommitLatency().count());
+  response.set_commit_latency_ns(GetCommitLatency().count());
   co_return response;
 }
 
@@ -118,6 +146,7 @@ ShardId DirectoryPlacement::ChoosePeer(double mean_load) {
 
 Task<> DirectoryPlacement::SamplePeerLoads() {
   const uint32_t shard_count = context_.map().shard_count();
+  load_weight_ = GetLoadWeight(context_);
   const uint64_t first_index = context_.runtime.GetRandom(shard_count);
   std::vector<PeerLoad> loads;
   const auto sample_peer = [&](ShardId shard_id) -> Task<> {

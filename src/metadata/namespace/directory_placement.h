@@ -18,7 +18,10 @@ class DirectoryPlacement {
  public:
   explicit DirectoryPlacement(const ShardContext& context);
 
-  // Counts a namespace request toward this shard's load.
+  // Places the directories of the next seconds on other shards, if the cluster is busy.
+  void HandleTakeover();
+  // Counts a namespace request toward this shard's load, several times if its server has more
+  // shards than the others.
   void CountRequest();
   // Returns the number of requests since the previous call.
   uint64_t TakeRequestCount() { return std::exchange(request_count_, 0); }
@@ -45,6 +48,7 @@ class DirectoryPlacement {
     Duration commit_latency;
   };
 
+  Duration GetCommitLatency() const;
   // Sets is_slow_ and max_normal_latency_ from peer_loads_.
   void ClassifyLatencies();
   bool CanTakeLoad(const PeerLoad& peer, double mean_load) const;
@@ -57,6 +61,8 @@ class DirectoryPlacement {
   uint64_t spread_count_;
   double requests_per_second_ = 0;  // An exponential moving average as of load_time_.
   TimePoint load_time_;
+  double load_weight_ = 1;
+  TimePoint backlog_end_time_ = TimePoint::min();
   uint64_t request_count_ = 0;
   std::vector<PeerLoad> peer_loads_;
   TimePoint sample_expiry_time_;

@@ -115,6 +115,8 @@ void NamespaceService::RegisterMethods(const ShardRoutes<NamespaceService>& rout
 }
 
 Task<Status> NamespaceService::Start() {
+  // The two are equal for a new shard.
+  if (context_.previous_lease_end_time > context_.previous_write_time) placement_.HandleTakeover();
   if (context_.shard_id == GetShard(kRootInodeId)) {
     CO_RETURN_IF_ERROR(co_await context_.store.Execute(
         [&](Transaction& transaction) { return CreateRootIfAbsent(transaction); }));

@@ -210,6 +210,34 @@ TEST(ShardBalanceTest, ShardLeavesASlowServerOnlyForAFreeOne) {
   EXPECT_EQ(cluster.simulator.GetTracePointCount("map.shard_moved"), 1);
 }
 
+TEST(ShardBalanceTest, SlowServerIsNoSuccessor) {
+  FakeCluster cluster({.shard_count = 5});
+  cluster.AddStorageNodes(3);
+  cluster.AddMetadataServers(5);
+  ASSERT_TRUE(cluster.WaitUntilHealthy());
+  const std::string active_name = cluster.map().shards()[0].active().name();
+  const auto get_slow_name = [name = cluster.map().shards()[0].standby().name()] { return name; };
+  ThrottleProcess(cluster, get_slow_name, 30s);
+  cluster.GetProcess(active_name).CutPower();
+  ThrottleProcess(cluster, get_slow_name, 3s);
+  EXPECT_NE(cluster.map().shards()[0].active().name(), active_name);
+  EXPECT_NE(cluster.map().shards()[0].active().name(), get_slow_name());
+}
+
+TEST(ShardBalanceTest, StandbyThatSlowsEveryServerIsReplacedOnce) {
+  FakeCluster cluster;
+  cluster.AddStorageNodes(3);
+  cluster.AddMetadataServers(5);
+  ASSERT_TRUE(cluster.WaitUntilHealthy());
+  std::vector names{cluster.map().shards()[0].standby().name()};
+  const auto get_standby_name = [&] {
+    const std::string& name = cluster.map().shards()[0].standby().name();
+    return name == names.back() ? name : names.emplace_back(name);
+  };
+  ThrottleProcess(cluster, get_standby_name, 3min);
+  EXPECT_EQ(names.size(), 2);
+}
+
 TEST(ShardBalanceTest, ShardThatOverloadsEveryServerMovesOnce) {
   FakeCluster cluster;
   cluster.AddStorageNodes(3);

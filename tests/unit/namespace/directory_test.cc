@@ -162,41 +162,72 @@ TEST(DirectoryPlacementTest, BalancesAZipfLoadOverAllShards) {
   EXPECT_LT(remote_task_count, kMeasuredTaskCount / 3);
 }
 
-TEST(DirectoryPlacementTest, AvoidsASlowShardUntilItRecovers) {
-  constexpr int kTaskCount = 12000;
-  NamespaceFixture fixture(/*shard_count=*/4);
-  Simulator& simulator = fixture.simulator();
-  const ShardId shard_id{1};
-  Client& client = *fixture.clients()[0];
-  std::vector<InodeId> directories;
-  for (int index = 0; index < 4; ++index) {
-    const std::string path = fmt::format("/a/{}", index);
-    fixture.ExpectSuccess({MakeDirectory(path)});
-    directories.push_back(fixture.GetInodeId(path));
+// Four shards, each with one directory in which a client makes 625 directories a second.
+class BusyPlacementTest : public testing::Test {
+ protected:
+  BusyPlacementTest() {
+    for (int index = 0; index < 4; ++index) {
+      const std::string path = fmt::format("/a/{}", index);
+      fixture_.ExpectSuccess({MakeDirectory(path)});
+      parents_.push_back(fixture_.GetInodeId(path));
+    }
   }
-  // Returns how many of the second half of the new directories are on shard_id.
-  const auto count_placements = [&]() -> Task<int> {
-    int placement_count = 0;
+
+  // Makes `count` directories. Returns how many of the second half are on each shard.
+  Task<std::array<int, 4>> CountPlacements(int count) {
+    std::array<int, 4> placement_counts{};
     const auto make_directory = [&](int index) -> Task<> {
-      const std::string name = std::to_string(simulator.elapsed().count());
-      CO_ASSERT_OK_AND_ASSIGN(const auto attributes,
-                              co_await client.MakeNode({}, directories[index % 4], name, S_IFDIR));
-      if (index >= kTaskCount / 2 && GetShard(InodeId{attributes.inode()}) == shard_id)
-        ++placement_count;
+      const std::string name = std::to_string(simulator_.elapsed().count());
+      CO_ASSERT_OK_AND_ASSIGN(const auto attributes, co_await fixture_.clients()[0]->MakeNode(
+                                                         {}, parents_[index % 4], name, S_IFDIR));
+      if (index >= count / 2) ++placement_counts[ToInteger(GetShard(InodeId{attributes.inode()}))];
     };
     TaskScope tasks;
-    for (int index = 0; index < kTaskCount; ++index) {
+    for (int index = 0; index < count; ++index) {
       tasks.Spawn(make_directory(index));
-      co_await simulator.driver().Sleep(400us);
+      co_await simulator_.driver().Sleep(400us);
     }
     co_await tasks.Join();
-    co_return placement_count;
+    co_return placement_counts;
+  }
+
+  static constexpr int kTaskCount = 12000;
+  NamespaceFixture fixture_{/*shard_count=*/4};
+  Simulator& simulator_ = fixture_.simulator();
+  std::vector<InodeId> parents_;
+};
+
+TEST_F(BusyPlacementTest, AvoidsASlowShardUntilItRecovers) {
+  const SimulatedProcess& server = fixture_.cluster().GetActiveServer(ShardId{1});
+  simulator_.network().SetLinkFaults(server, {.max_extra_latency = 20ms});
+  EXPECT_EQ(simulator_.Run(CountPlacements(kTaskCount))[1], 0);
+  simulator_.network().ClearLinkFaults(server);
+  EXPECT_GT(simulator_.Run(CountPlacements(kTaskCount))[1], kTaskCount / 10);
+}
+
+TEST_F(BusyPlacementTest, AvoidsANewSuccessorAndThenItsSharedServer) {
+  SimulatedCluster& cluster = fixture_.cluster();
+  const auto count_shards = [&](const SimulatedProcess& server) {
+    return std::ranges::count_if(cluster.map().shards(), [&](const pb::ShardAssignment& shard) {
+      return shard.active().name() == server.name();
+    });
   };
-  const SimulatedProcess& server = fixture.cluster().GetActiveServer(shard_id);
-  simulator.network().SetLinkFaults(server, {.max_extra_latency = 20ms});
-  EXPECT_EQ(simulator.Run(count_placements()), 0);
-  simulator.network().ClearLinkFaults(server);
-  EXPECT_GT(simulator.Run(count_placements()), kTaskCount / 10);
+  for (SimulatedProcess* server : cluster.metadata_servers()) {
+    if (count_shards(*server) == 0) server->Crash();
+  }
+  simulator_.RunFor(5s);
+  cluster.GetActiveServer(ShardId{1}).Crash();
+  const uint64_t takeover_count = simulator_.GetTracePointCount("shard.serving");
+  ASSERT_TRUE(simulator_.RunUntil(
+      [&] { return simulator_.GetTracePointCount("shard.serving") > takeover_count; }));
+  EXPECT_EQ(simulator_.Run(CountPlacements(/*count=*/5000))[1], 0);
+
+  const std::array<int, 4> counts = simulator_.Run(CountPlacements(kTaskCount));
+  int shared_count = 0;
+  for (uint32_t index = 0; index < counts.size(); ++index) {
+    if (count_shards(cluster.GetActiveServer(ShardId{index})) == 2) shared_count += counts[index];
+  }
+  EXPECT_LT(shared_count, kTaskCount / 2 / 3);  // Its two shards have half of the parents.
 }
 
 }  // namespace
