@@ -17,6 +17,7 @@ const Counter kSuspensionCount("epochfs_mount_colocation_suspensions_total",
 void CallerColocation::RecordRequest(pid_t thread_id) {
   if (!scheduler_ || thread_id == 0) return;  // A FORGET has no caller.
   has_request_since_reply_ = true;
+  needs_yield_ = false;
   if (std::exchange(thread_id_, thread_id) != thread_id) {
     min_start_time_ = std::max(min_start_time_, last_request_time_ + kMinExclusiveDuration);
     hit_count_ = remaining_reply_count_ = 0;
@@ -26,7 +27,18 @@ void CallerColocation::RecordRequest(pid_t thread_id) {
 }
 
 // A caller on this core has sent its next request before the write of a reply returns.
-void CallerColocation::RecordEmptyQueue() { is_core_outdated_ |= !has_request_since_reply_; }
+bool CallerColocation::RecordEmptyQueue() {
+  if (YieldToCaller()) return true;
+  is_core_outdated_ |= !has_request_since_reply_;
+  return false;
+}
+
+// If this thread blocked instead, the caller's next request would wake it on another core.
+bool CallerColocation::YieldToCaller() {
+  if (!std::exchange(needs_yield_, false)) return false;
+  scheduler_->Yield();
+  return true;
+}
 
 void CallerColocation::PrepareWalkReply() {
   if (!scheduler_) return;
@@ -44,6 +56,7 @@ void CallerColocation::MoveToCaller() {
     if (!was_reply_colocated_) PauseFor(kSharedCoreCheckInterval);
     return;
   }
+  RestorePriority();
   kMoveCount.Increment();
   const TimePoint deadline = inspector_.ReadClock() + kMaxMoveDuration;
   if (!core || !scheduler_->MayLowerPriority() || !scheduler_->MoveToCore(core_) ||
@@ -51,21 +64,28 @@ void CallerColocation::MoveToCaller() {
     Suspend();
 }
 
-ssize_t CallerColocation::WriteReply(absl::FunctionRef<ssize_t()> write) {
-  was_reply_colocated_ = false;
-  if (remaining_reply_count_ == 0) return write();
-  --remaining_reply_count_;
+void CallerColocation::LowerPriority() {
+  was_reply_colocated_ = remaining_reply_count_ > 0 && scheduler_->GetCore() == core_ &&
+                         (is_priority_lowered_ || scheduler_->MayLowerPriority());
+  remaining_reply_count_ = std::max(remaining_reply_count_ - 1, 0);
   has_request_since_reply_ = false;
-  if (scheduler_->GetCore() != core_ || !scheduler_->MayLowerPriority()) return write();
-  was_reply_colocated_ = true;
+  if (!was_reply_colocated_) return RestorePriority();
   kReplyCount.Increment();
-  ssize_t result = 0;
-  int error_number = 0;
-  const bool has_delayed_caller = scheduler_->RunAtIdlePriority([&] {
-    result = write();
-    error_number = errno;
-  });
-  if (has_delayed_caller) Suspend();
+  scheduler_->LowerPriority();
+  is_priority_lowered_ = needs_yield_ = true;
+}
+
+void CallerColocation::RestorePriority() {
+  if (!std::exchange(is_priority_lowered_, false)) return;
+  YieldToCaller();
+  if (scheduler_->RestorePriority()) Suspend();
+}
+
+ssize_t CallerColocation::WriteReply(absl::FunctionRef<ssize_t()> write) {
+  LowerPriority();
+  const ssize_t result = write();
+  const int error_number = errno;
+  RestorePriority();
   errno = error_number;
   return result;
 }

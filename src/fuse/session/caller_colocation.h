@@ -37,16 +37,22 @@ class CallerColocation {
 
   // Call one of these two after each read of the visible connection.
   void RecordRequest(pid_t thread_id);
-  void RecordEmptyQueue();
+  // Returns true after it has let the caller run, so that the read should be repeated.
+  bool RecordEmptyQueue();
   // Call before the reply to the last request, if that is a table hit of a path walk.
   void PrepareWalkReply();
-  // `write` sends a reply on either connection.
+  // Call before the reply to any table hit. The priority may stay lowered for further hits, until
+  // RestorePriority, which must precede all other work.
+  void LowerPriority();
+  void RestorePriority();
+  // The same around `write`, which sends a handler's reply on either connection.
   ssize_t WriteReply(absl::FunctionRef<ssize_t()> write);
   // Call before the event loop waits for a request.
   void PrepareToBlock();
 
  private:
   void MoveToCaller();
+  bool YieldToCaller();
   void Suspend();
   void PauseFor(Duration duration);
 
@@ -59,6 +65,8 @@ class CallerColocation {
   int core_ = -1;  // The caller's, when it was last read.
   bool is_core_outdated_ = true;
   bool has_request_since_reply_ = false;
+  bool is_priority_lowered_ = false;
+  bool needs_yield_ = false;  // The last reply may have woken a caller that has yet to run.
   bool was_reply_colocated_ = false;
   int remaining_reply_count_ = 0;
 };

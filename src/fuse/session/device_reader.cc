@@ -54,11 +54,14 @@ bool WaitUntilReadable(int device, int timeout_ms) {
 }
 
 // The write fails only after the connection's end.
-ssize_t WriteReply(int device, TableReply& reply) {
-  if (reply.data.empty()) return write(device, &reply, reply.header.len);
+void WriteReply(int device, TableReply& reply) {
+  if (reply.data.empty()) {
+    std::ignore = write(device, &reply, reply.header.len);
+    return;
+  }
   IoVectors parts = ToIoVectors(reply.data);
   parts.insert(parts.begin(), {.iov_base = &reply.header, .iov_len = sizeof(reply.header)});
-  return writev(device, parts.data(), static_cast<int>(parts.size()));
+  std::ignore = writev(device, parts.data(), static_cast<int>(parts.size()));
 }
 
 }  // namespace
@@ -118,9 +121,10 @@ DeviceReader::Batch DeviceReader::ReceiveRequests() {
     for (int count = 0; count < kMaxReadCountPerBatch && hit_count < kMaxHitCountPerBatch;
          ++count) {
       const ReadResult result = ReadRequest(buffer_, /*is_event_loop=*/true);
-      if (result == ReadResult::kNoRequest) break;
+      if (result == ReadResult::kNoRequest && (responder_ == nullptr || !colocation_.RecordEmptyQueue())) break;
       if (result == ReadResult::kAnswered) ++hit_count;
     }
+    colocation_.RestorePriority();
     batch.has_table_hits = hit_count > 0;
     if (hit_count > 0 && active_thread_count_ == 0 && IsBusy()) {
       are_threads_stalled_ = false;
@@ -156,17 +160,15 @@ DeviceReader::ReadResult DeviceReader::ReadRequest(const MutableBytes& buffer, b
   do {  // ENOENT is for a request that an interrupt has ended.
     size = read(device_, buffer.data(), buffer.size());
   } while (size < 0 && (errno == EINTR || errno == ENOENT));
-  const bool may_colocate = is_event_loop && responder_ != nullptr;
   if (size < 0) {
     if (errno != EAGAIN) error_number_ = errno;
-    if (may_colocate) colocation_.RecordEmptyQueue();
     if (QueueDueMarkers()) WakeEventLoop();
     return ReadResult::kNoRequest;
   }
   auto& header = *reinterpret_cast<fuse_in_header*>(buffer.data());
   TranslateRoot(header, root_);
   const std::string_view message(buffer.data(), size);
-  if (may_colocate) colocation_.RecordRequest(static_cast<pid_t>(header.pid));
+  if (is_event_loop && responder_ != nullptr) colocation_.RecordRequest(static_cast<pid_t>(header.pid));
   if (!is_event_loop) thread_read_count_.fetch_add(1, std::memory_order_relaxed);
   const bool is_query = responder_ != nullptr && TableResponder::IsQuery(message);
   if (is_query) {
@@ -191,9 +193,9 @@ DeviceReader::ReadResult DeviceReader::AnswerQuery(std::string_view message, boo
   --held_query_count_;
   if (is_first && !is_event_loop) WakeEventLoop();
   if (!is_hit) return ReadResult::kQueued;
-  const auto write_reply = [&] { return WriteReply(device_, reply); };
   if (is_event_loop && header.opcode != FUSE_READ) colocation_.PrepareWalkReply();
-  std::ignore = is_event_loop ? colocation_.WriteReply(write_reply) : write_reply();
+  if (is_event_loop) colocation_.LowerPriority();
+  WriteReply(device_, reply);
   if (reply.header.len >= kMinLargeReadSize) RecordLargeRead(static_cast<pid_t>(header.pid));
   return ReadResult::kAnswered;
 }

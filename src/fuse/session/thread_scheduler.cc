@@ -6,6 +6,7 @@
 #include <sched.h>
 #include <sys/timerfd.h>
 
+#include <atomic>
 #include <mutex>
 
 #include "base/file_descriptor.h"
@@ -56,21 +57,28 @@ class LinuxThreadScheduler final : public ThreadScheduler {
 
   bool MayLowerPriority() override { return sched_getscheduler(0) == SCHED_OTHER; }
 
-  bool RunAtIdlePriority(absl::FunctionRef<void()> function) override {
-    std::unique_lock lock(mutex_);
-    is_priority_lowered_ = true;
-    const TimePoint start_time = Clock::now();
-    if (expiry_time_ < start_time + kIdlePriorityTimeout / 2) SetTimer(kIdlePriorityTimeout);
-    lock.unlock();
+  void LowerPriority() override {
+    const TimePoint min_expiry_time = Clock::now() + kIdlePriorityTimeout / 2;
+    if (is_priority_lowered_) {
+      if (expiry_time_ >= min_expiry_time) return;
+      SetPolicy(0, SCHED_OTHER);
+    }
+    {
+      const std::scoped_lock lock(mutex_);
+      is_priority_lowered_ = true;
+      if (expiry_time_ < min_expiry_time) SetTimer(kIdlePriorityTimeout);
+    }
     SetPolicy(0, SCHED_IDLE);
-    const bool is_function_delayed = Clock::now() > start_time + kIdlePriorityTimeout / 2;
-    function();
-    // The woken thread may not have preempted this one, which it would later wake on another core.
-    sched_yield();
+    if (Clock::now() > min_expiry_time) has_delayed_request_ = true;
+  }
+
+  void Yield() override { sched_yield(); }
+
+  bool RestorePriority() override {
     SetPolicy(0, SCHED_OTHER);
-    lock.lock();
+    const std::scoped_lock lock(mutex_);
     is_priority_lowered_ = false;
-    return std::exchange(has_delayed_request_, false) || is_function_delayed;
+    return has_delayed_request_.exchange(false);
   }
 
   void StopTimer() override {
@@ -99,7 +107,7 @@ class LinuxThreadScheduler final : public ThreadScheduler {
         continue;
       }
       pollfd request{.fd = device_, .events = POLLIN};
-      has_delayed_request_ |= poll(&request, 1, /*timeout=*/0) != 0;
+      if (poll(&request, 1, /*timeout=*/0) != 0) has_delayed_request_ = true;
       SetPolicy(thread_id_, SCHED_OTHER);
     }
   }
@@ -107,10 +115,10 @@ class LinuxThreadScheduler final : public ThreadScheduler {
   const int device_;
   const pid_t thread_id_ = gettid();
   const FileDescriptor timer_{timerfd_create(CLOCK_MONOTONIC, TFD_CLOEXEC)};
-  std::mutex mutex_;  // Guards the next four. Never held at the idle priority.
-  TimePoint expiry_time_;
+  std::atomic<bool> has_delayed_request_ = false;
+  std::mutex mutex_;  // Guards changes of the next three. Never held at the idle priority.
+  TimePoint expiry_time_;  // timeout_thread_ leaves it unchanged while the priority is lowered.
   bool is_priority_lowered_ = false;
-  bool has_delayed_request_ = false;
   bool is_stopped_ = false;
   std::jthread timeout_thread_;
 };

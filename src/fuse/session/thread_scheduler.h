@@ -1,7 +1,5 @@
 #pragma once
 
-#include <absl/functional/function_ref.h>
-
 #include <memory>
 
 #include "base/result.h"
@@ -12,11 +10,11 @@ namespace epochfs::fuse {
 // Changes the core and the priority of the thread that has created it. Only that thread may use it.
 class ThreadScheduler {
  public:
-  // Another thread restores the priority at most this long after RunAtIdlePriority has lowered it.
+  // Another thread restores the priority at most this long after LowerPriority.
   static constexpr Duration kIdlePriorityTimeout = 2ms;
 
   // Fails without CAP_SYS_NICE, which leaving SCHED_IDLE needs. `device` is that of the requests,
-  // and must outlive each call of RunAtIdlePriority.
+  // and must stay open while the priority is lowered.
   static Result<std::unique_ptr<ThreadScheduler>> Create(int device);
   virtual ~ThreadScheduler() = default;
 
@@ -25,10 +23,14 @@ class ThreadScheduler {
   virtual bool MoveToCore(int core) = 0;
   // Returns false if an administrator has changed the thread's scheduling policy.
   virtual bool MayLowerPriority() = 0;
-  // The kernel then counts this core as idle, so a thread that `function` wakes stays on it, and
-  // runs before this returns. Returns true if other threads have delayed `function` or a request.
-  virtual bool RunAtIdlePriority(absl::FunctionRef<void()> function) = 0;
-  // Saves the other thread a wake-up if no RunAtIdlePriority follows soon.
+  // The kernel then counts this core as idle, so a thread that this one wakes stays on it. A
+  // repeated call usually needs no system call. New threads inherit the priority.
+  virtual void LowerPriority() = 0;
+  // Lets such a thread run, if it has not preempted this one.
+  virtual void Yield() = 0;
+  // Returns true if other threads have delayed LowerPriority or a request since the last call.
+  virtual bool RestorePriority() = 0;
+  // Saves the other thread a wake-up if no LowerPriority follows soon.
   virtual void StopTimer() = 0;
 };
 
