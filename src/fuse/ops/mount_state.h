@@ -77,7 +77,7 @@ struct MountState {
   ReplyTable reply_table;
   TableResponder table_responder{reply_table, GetProcInspector()};
   DirectoryGate directory_gate{runtime};
-  CallerColocation colocation{GetProcInspector()};
+  CallerColocation colocation{runtime, GetProcInspector()};
   RequestDispatcher dispatcher{runtime, colocation,
                                [this](InodeId inode) { return directory_gate.IsContended(inode); },
                                &table_responder};

@@ -17,7 +17,7 @@ const Counter kSuspensionCount("epochfs_mount_colocation_suspensions_total",
 void CallerColocation::RecordRequest(pid_t thread_id) {
   if (!scheduler_ || thread_id == 0) return;  // A FORGET has no caller.
   has_request_since_reply_ = true;
-  needs_yield_ = false;
+  needs_yield_ = has_waited_since_request_ = false;
   if (std::exchange(thread_id_, thread_id) != thread_id) {
     min_start_time_ = std::max(min_start_time_, last_request_time_ + kMinExclusiveDuration);
     hit_count_ = remaining_reply_count_ = 0;
@@ -82,6 +82,8 @@ void CallerColocation::RestorePriority() {
 }
 
 ssize_t CallerColocation::WriteReply(absl::FunctionRef<ssize_t()> write) {
+  if (has_waited_since_request_ && runtime_.GetTime() < runtime_.latency_bound_expiry())
+    PauseFor(kPollingPauseDuration);
   LowerPriority();
   const ssize_t result = write();
   const int error_number = errno;
@@ -91,7 +93,9 @@ ssize_t CallerColocation::WriteReply(absl::FunctionRef<ssize_t()> write) {
 }
 
 void CallerColocation::PrepareToBlock() {
-  if (scheduler_) scheduler_->StopTimer();
+  if (!scheduler_) return;
+  has_waited_since_request_ = true;
+  scheduler_->StopTimer();
 }
 
 void CallerColocation::Suspend() {
@@ -102,7 +106,7 @@ void CallerColocation::Suspend() {
 void CallerColocation::PauseFor(Duration duration) {
   remaining_reply_count_ = 0;
   is_core_outdated_ = true;
-  min_start_time_ = inspector_.ReadClock() + duration;
+  min_start_time_ = std::max(min_start_time_, inspector_.ReadClock() + duration);
 }
 
 }  // namespace epochfs::fuse

@@ -9,6 +9,7 @@
 
 #include "fuse/caller/caller_inspector.h"
 #include "fuse/session/thread_scheduler.h"
+#include "runtime/runtime.h"
 
 namespace epochfs::fuse {
 
@@ -29,8 +30,10 @@ class CallerColocation {
 
   // Without an idle core, the kernel colocates the two threads by itself, which costs less.
   static constexpr Duration kSharedCoreCheckInterval = 1ms;
+  // A loop that polls for the servers' replies needs no wake-ups, and is faster on its own core.
+  static constexpr Duration kPollingPauseDuration = 10ms;
 
-  explicit CallerColocation(CallerInspector& inspector) : inspector_(inspector) {}
+  CallerColocation(Runtime& runtime, CallerInspector& inspector) : runtime_(runtime), inspector_(inspector) {}
 
   // Nothing is colocated before this call.
   void Enable(std::unique_ptr<ThreadScheduler> scheduler) { scheduler_ = std::move(scheduler); }
@@ -56,6 +59,7 @@ class CallerColocation {
   void Suspend();
   void PauseFor(Duration duration);
 
+  Runtime& runtime_;
   CallerInspector& inspector_;
   std::unique_ptr<ThreadScheduler> scheduler_;
   pid_t thread_id_ = 0;
@@ -65,6 +69,7 @@ class CallerColocation {
   int core_ = -1;  // The caller's, when it was last read.
   bool is_core_outdated_ = true;
   bool has_request_since_reply_ = false;
+  bool has_waited_since_request_ = false;
   bool is_priority_lowered_ = false;
   bool needs_yield_ = false;  // The last reply may have woken a caller that has yet to run.
   bool was_reply_colocated_ = false;

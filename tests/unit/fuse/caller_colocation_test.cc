@@ -14,15 +14,16 @@ constexpr int kCallerCore = 5;
 struct FakeThreadScheduler final : ThreadScheduler {
   int GetCore() override { return core; }
   bool MoveToCore(int new_core) override {
+    EXPECT_FALSE(is_priority_lowered);
     ++move_count;
     if (on_move) on_move();
     if (is_core_allowed) core = new_core;
     return is_core_allowed;
   }
   bool MayLowerPriority() override { return has_default_policy; }
-  bool RunAtIdlePriority(absl::FunctionRef<void()> function) override {
-    is_priority_lowered = true;
-    function();
+  void LowerPriority() override { is_priority_lowered = true; }
+  void Yield() override { ++yield_count; }
+  bool RestorePriority() override {
     is_priority_lowered = false;
     errno = 0;
     return is_core_busy;
@@ -31,6 +32,7 @@ struct FakeThreadScheduler final : ThreadScheduler {
 
   int core = 0;
   int move_count = 0;
+  int yield_count = 0;
   std::function<void()> on_move;
   bool is_core_allowed = true;
   bool has_default_policy = true;
@@ -62,7 +64,7 @@ class CallerColocationTest : public CallerTest {
   }
 
   FakeThreadScheduler* const scheduler_ = new FakeThreadScheduler;  // Owned by colocation_.
-  CallerColocation colocation_{inspector_};
+  CallerColocation colocation_{simulator_.driver(), inspector_};
 };
 
 TEST_F(CallerColocationTest, MovesOnceForASeriesOfHits) {
@@ -88,6 +90,45 @@ TEST_F(CallerColocationTest, HandlerReplyNeitherInspectsNorFollowsItsCaller) {
   colocation_.RecordRequest(kThread);
   EXPECT_FALSE(WriteReply());
   EXPECT_EQ(scheduler_->move_count, 1);
+}
+
+TEST_F(CallerColocationTest, ConsecutiveHitsNeedNoRestoreAndNoYield) {
+  ASSERT_TRUE(AnswerWalk());
+  scheduler_->yield_count = 0;
+  for (int count = 0; count < 10; ++count) {
+    colocation_.RecordRequest(kThread);
+    colocation_.PrepareWalkReply();
+    EXPECT_EQ(scheduler_->is_priority_lowered, count > 0);
+    colocation_.LowerPriority();
+  }
+  EXPECT_EQ(scheduler_->yield_count, 0);
+  EXPECT_TRUE(colocation_.RecordEmptyQueue());
+  EXPECT_FALSE(colocation_.RecordEmptyQueue());
+  colocation_.RestorePriority();
+  EXPECT_EQ(scheduler_->yield_count, 1);
+  EXPECT_FALSE(scheduler_->is_priority_lowered);
+}
+
+TEST_F(CallerColocationTest, HitOfAnotherThreadRestoresThePriority) {
+  ASSERT_TRUE(AnswerWalk());
+  colocation_.LowerPriority();
+  colocation_.RecordRequest(kOtherThread);
+  colocation_.LowerPriority();
+  EXPECT_FALSE(scheduler_->is_priority_lowered);
+}
+
+TEST_F(CallerColocationTest, PausesWhileTheEventLoopPollsForServers) {
+  ASSERT_TRUE(AnswerWalk());
+  colocation_.PrepareToBlock();
+  EXPECT_TRUE(WriteReply());
+  simulator_.driver().set_latency_bound_expiry(TimePoint::max());
+  EXPECT_TRUE(AnswerHit());
+  colocation_.PrepareToBlock();
+  EXPECT_FALSE(WriteReply());
+  EXPECT_FALSE(AnswerWalk());
+  scheduler_->core = 0;
+  AdvanceTime(CallerColocation::kPollingPauseDuration);
+  EXPECT_TRUE(AnswerHit());
 }
 
 TEST_F(CallerColocationTest, EndsDuringADataTransfer) {

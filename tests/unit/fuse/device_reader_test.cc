@@ -40,7 +40,7 @@ class DeviceReaderTest : public testing::Test {
   const std::unique_ptr<SystemRuntime> runtime_ = SystemRuntime::Create();
   FileDescriptor kernel_;
   FileDescriptor device_;
-  CallerColocation colocation_{GetProcInspector()};
+  CallerColocation colocation_{*runtime_, GetProcInspector()};
   std::optional<DeviceReader> reader_;
 };
 

@@ -20,33 +20,39 @@ class ThreadSchedulerTest : public testing::Test {
       GTEST_SKIP() << "it requires CAP_SYS_NICE and SCHED_OTHER";
   }
 
-  static void WaitForNormalPriority() {
+  // Returns the result of RestorePriority.
+  bool LowerPriorityUntilTimeout() {
+    scheduler_->LowerPriority();
     while (sched_getscheduler(0) != SCHED_OTHER) std::this_thread::sleep_for(1ms);
+    return scheduler_->RestorePriority();
   }
 
   const FileDescriptor device_{eventfd(0, EFD_CLOEXEC)};
   std::unique_ptr<ThreadScheduler> scheduler_;
 };
 
-TEST_F(ThreadSchedulerTest, RestoresThePriorityAfterEachFunction) {
-  // The timeout can precede the function.
+TEST_F(ThreadSchedulerTest, LowersAndRestoresThePriority) {
+  // The timeout can precede the read of the policy.
   for (int policy = SCHED_OTHER; policy != SCHED_IDLE;) {
-    scheduler_->RunAtIdlePriority([&] { policy = sched_getscheduler(0); });
+    scheduler_->LowerPriority();
+    scheduler_->LowerPriority();
+    policy = sched_getscheduler(0);
+    scheduler_->RestorePriority();
     ASSERT_EQ(sched_getscheduler(0), SCHED_OTHER);
   }
 }
 
 TEST_F(ThreadSchedulerTest, TimeoutRestoresThePriorityAlsoAfterTheTimerHasStopped) {
-  scheduler_->RunAtIdlePriority(WaitForNormalPriority);
+  LowerPriorityUntilTimeout();
   scheduler_->StopTimer();
-  scheduler_->RunAtIdlePriority(WaitForNormalPriority);
+  LowerPriorityUntilTimeout();
   std::this_thread::sleep_for(5 * ThreadScheduler::kIdlePriorityTimeout);
-  scheduler_->RunAtIdlePriority(WaitForNormalPriority);
+  LowerPriorityUntilTimeout();
 }
 
 TEST_F(ThreadSchedulerTest, ReportsARequestThatWaitsAtTheTimeout) {
   ASSERT_EQ(eventfd_write(device_.get(), 1), 0);
-  EXPECT_TRUE(scheduler_->RunAtIdlePriority(WaitForNormalPriority));
+  EXPECT_TRUE(LowerPriorityUntilTimeout());
 }
 
 TEST_F(ThreadSchedulerTest, MoveKeepsTheAffinityMask) {
