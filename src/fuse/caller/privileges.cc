@@ -24,12 +24,9 @@ constexpr auto kRequiredCapabilities = std::to_array<std::pair<int, std::string_
 constexpr ino_t kInitialUserNamespaceInode = 0xEFFFFFFD;
 
 std::vector<std::string_view> ListMissingCapabilities() {
-  struct stat user_namespace{.st_ino = kInitialUserNamespaceInode};  // If the kernel has no others.
-  stat("/proc/self/ns/user", &user_namespace);
   std::vector<std::string_view> names;
   for (const auto& [capability, name] : kRequiredCapabilities) {
-    if (user_namespace.st_ino != kInitialUserNamespaceInode || !HasCapability(gettid(), capability))
-      names.push_back(name);
+    if (!HasCapability(gettid(), capability)) names.push_back(name);
   }
   return names;
 }
@@ -37,6 +34,9 @@ std::vector<std::string_view> ListMissingCapabilities() {
 }  // namespace
 
 bool HasCapability(pid_t thread_id, int capability) {
+  struct stat user_namespace{.st_ino = kInitialUserNamespaceInode};  // If the kernel has no others.
+  stat(fmt::format("/proc/{}/ns/user", thread_id).c_str(), &user_namespace);
+  if (user_namespace.st_ino != kInitialUserNamespaceInode) return false;
   __user_cap_header_struct header{.version = _LINUX_CAPABILITY_VERSION_3, .pid = thread_id};
   std::array<__user_cap_data_struct, _LINUX_CAPABILITY_U32S_3> sets{};
   return syscall(SYS_capget, &header, &sets) == 0 &&

@@ -8,7 +8,7 @@
 
 namespace epochfs::fuse {
 
-// Returns whether `capability` is in the thread's effective set. False after a failure.
+// Returns whether the thread has `capability` in the host's user namespace. False after a failure.
 bool HasCapability(pid_t thread_id, int capability);
 
 // Fails, and says why, unless this process can inspect every caller in its PID namespace, open a

@@ -284,6 +284,28 @@ def test_root_keeps_set_id_bits_only_with_its_capability(
     assert stat.S_IMODE(remote_path.stat().st_mode) == expected_mode
 
 
+@pytest.mark.parametrize("command", ["truncate --size 1", "fallocate --length 100"])
+def test_root_in_a_user_namespace_clears_set_id_bits(
+    mounted_directories: Directories, command: str
+) -> None:
+    path, remote_path = (directory / "file" for directory in mounted_directories)
+    remote_path.write_text("content")
+    remote_path.chmod(0o6777)
+    subprocess.check_call(["unshare", "--map-root-user", *command.split(), str(path)])
+    assert stat.S_IMODE(remote_path.stat().st_mode) == 0o777
+
+
+@pytest.mark.xfail(reason="uid 0 always has the owner's rights", raises=AssertionError)
+def test_empty_chown_by_root_without_its_capability_fails(mounted_directories: Directories) -> None:
+    path = mounted_directories[0] / "file"
+    path.touch()
+    os.chown(path, USER_ID, USER_ID)
+    path.chmod(0o4777)
+    script = f"import os; os.chown({str(path)!r}, -1, -1)"
+    subprocess.run(["setpriv", "--bounding-set=-fowner", sys.executable, "-c", script])
+    assert stat.S_IMODE(path.stat().st_mode) == 0o4777
+
+
 @pytest.mark.parametrize("statement", ["os.write(1, b'x')", "os.sendfile(1, 0, 0, 1)"])
 @pytest.mark.parametrize("capability, expected_mode", [("+fsetid", 0o6755), ("-fsetid", 0o755)])
 def test_write_by_root_keeps_set_id_bits_only_with_its_capability(
