@@ -1,14 +1,8 @@
 """A forced restore from a backup that predates the moves of groups."""
 
-import subprocess
-import sys
-
-from cluster_map.test_cluster_identity import write_files
+from cluster_map.test_cluster_identity import check_files, write_files
 from harness import Cluster, wait_until
-from harness.program import REPOSITORY_DIRECTORY
 from security.test_keys_after_forced_restore import restore_without_mirrors
-
-READ_SCRIPT = "import epochfs, sys; epochfs.Client(sys.argv[1]).open('/0').read()"
 
 
 def move_groups(cluster: Cluster, source_names: list[str], target_names: list[str]) -> None:
@@ -33,5 +27,4 @@ def test_forced_restore_recovers_the_replicas_of_a_moved_group(unstarted_cluster
     move_groups(cluster, names[:3], names[3:])
     restore_without_mirrors(cluster)
     cluster.start_nodes(*names, "metadata-0")
-    command = [sys.executable, "-c", READ_SCRIPT, str(cluster.config_path)]
-    subprocess.run(command, cwd=REPOSITORY_DIRECTORY / "python", check=True)
+    check_files(cluster)
