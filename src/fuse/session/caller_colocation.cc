@@ -50,7 +50,9 @@ void CallerColocation::PrepareWalkReply() {
 
 void CallerColocation::MoveToCaller() {
   const std::optional<int> core = inspector_.ReadCore(thread_id_);
-  core_ = core.value_or(-1);
+  if (!core || scheduler_->IsRealTime(thread_id_) || !scheduler_->MayLowerPriority())
+    return Suspend();
+  core_ = *core;
   is_core_outdated_ = false;
   if (scheduler_->GetCore() == core_) {
     if (!was_reply_colocated_) PauseFor(kSharedCoreCheckInterval);
@@ -58,10 +60,12 @@ void CallerColocation::MoveToCaller() {
   }
   RestorePriority();
   kMoveCount.Increment();
-  const TimePoint deadline = inspector_.ReadClock() + kMaxMoveDuration;
-  if (!core || !scheduler_->MayLowerPriority() || !scheduler_->MoveToCore(core_) ||
-      inspector_.ReadClock() > deadline)
-    Suspend();
+  const TimePoint start_time = inspector_.ReadClock();
+  const bool has_moved = scheduler_->MoveToCore(core_);
+  const Duration duration = inspector_.ReadClock() - start_time;
+  if (has_moved && duration <= kMaxMoveDuration) return;
+  Suspend();
+  PauseFor(std::min(kSuspensionDuration * (duration / ThreadScheduler::kTimeout), kMaxSuspensionDuration));
 }
 
 void CallerColocation::LowerPriority() {

@@ -25,15 +25,18 @@ class CallerColocation {
   static constexpr int kMaxReplyCountPerHit = 12;
   // A slower move has waited for another thread on the caller's core.
   static constexpr Duration kMaxMoveDuration = 500us;
-  // Bounds the share of time that is lost to other threads on that core.
+  // Bounds the share of time that is lost to other threads on that core. A move that outlasts its
+  // timeout extends it in proportion.
   static constexpr Duration kSuspensionDuration = 100ms;
+  static constexpr Duration kMaxSuspensionDuration = 10s;
 
   // Without an idle core, the kernel colocates the two threads by itself, which costs less.
   static constexpr Duration kSharedCoreCheckInterval = 1ms;
   // A loop that polls for the servers' replies needs no wake-ups, and is faster on its own core.
   static constexpr Duration kPollingPauseDuration = 10ms;
 
-  CallerColocation(Runtime& runtime, CallerInspector& inspector) : runtime_(runtime), inspector_(inspector) {}
+  CallerColocation(Runtime& runtime, CallerInspector& inspector)
+      : runtime_(runtime), inspector_(inspector) {}
 
   // Nothing is colocated before this call.
   void Enable(std::unique_ptr<ThreadScheduler> scheduler) { scheduler_ = std::move(scheduler); }

@@ -121,7 +121,9 @@ DeviceReader::Batch DeviceReader::ReceiveRequests() {
     for (int count = 0; count < kMaxReadCountPerBatch && hit_count < kMaxHitCountPerBatch;
          ++count) {
       const ReadResult result = ReadRequest(buffer_, /*is_event_loop=*/true);
-      if (result == ReadResult::kNoRequest && (responder_ == nullptr || !colocation_.RecordEmptyQueue())) break;
+      if (result == ReadResult::kNoRequest &&
+          (responder_ == nullptr || !colocation_.RecordEmptyQueue()))
+        break;
       if (result == ReadResult::kAnswered) ++hit_count;
     }
     colocation_.RestorePriority();
@@ -168,7 +170,8 @@ DeviceReader::ReadResult DeviceReader::ReadRequest(const MutableBytes& buffer, b
   auto& header = *reinterpret_cast<fuse_in_header*>(buffer.data());
   TranslateRoot(header, root_);
   const std::string_view message(buffer.data(), size);
-  if (is_event_loop && responder_ != nullptr) colocation_.RecordRequest(static_cast<pid_t>(header.pid));
+  if (is_event_loop && responder_ != nullptr)
+    colocation_.RecordRequest(static_cast<pid_t>(header.pid));
   if (!is_event_loop) thread_read_count_.fetch_add(1, std::memory_order_relaxed);
   const bool is_query = responder_ != nullptr && TableResponder::IsQuery(message);
   if (is_query) {

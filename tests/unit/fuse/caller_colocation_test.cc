@@ -20,6 +20,7 @@ struct FakeThreadScheduler final : ThreadScheduler {
     if (is_core_allowed) core = new_core;
     return is_core_allowed;
   }
+  bool IsRealTime(pid_t /*thread_id*/) override { return is_caller_real_time; }
   bool MayLowerPriority() override { return has_default_policy; }
   void LowerPriority() override { is_priority_lowered = true; }
   void Yield() override { ++yield_count; }
@@ -37,6 +38,7 @@ struct FakeThreadScheduler final : ThreadScheduler {
   bool is_core_allowed = true;
   bool has_default_policy = true;
   bool is_core_busy = false;
+  bool is_caller_real_time = false;
   bool is_priority_lowered = false;
 };
 
@@ -172,6 +174,21 @@ TEST_F(CallerColocationTest, SlowMoveSuspendsIt) {
   scheduler_->on_move = [&] { AdvanceTime(2 * CallerColocation::kMaxMoveDuration); };
   EXPECT_FALSE(AnswerWalk());
   EXPECT_FALSE(AnswerWalk());
+}
+
+TEST_F(CallerColocationTest, LongerMoveSuspendsItForLonger) {
+  scheduler_->on_move = [&] { AdvanceTime(10 * ThreadScheduler::kTimeout); };
+  EXPECT_FALSE(AnswerWalk());
+  scheduler_->core = 0;
+  AdvanceTime(9 * CallerColocation::kSuspensionDuration);
+  EXPECT_FALSE(AnswerWalk());
+  EXPECT_EQ(scheduler_->move_count, 1);
+}
+
+TEST_F(CallerColocationTest, AvoidsTheCoreOfARealTimeCaller) {
+  scheduler_->is_caller_real_time = true;
+  EXPECT_FALSE(AnswerWalk());
+  EXPECT_EQ(scheduler_->move_count, 0);
 }
 
 TEST_F(CallerColocationTest, ExcludedCoreIsTriedOncePerSuspension) {

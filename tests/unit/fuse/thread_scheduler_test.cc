@@ -4,6 +4,7 @@
 #include <sched.h>
 #include <sys/eventfd.h>
 
+#include <future>
 #include <thread>
 
 #include "base/file_descriptor.h"
@@ -46,7 +47,7 @@ TEST_F(ThreadSchedulerTest, TimeoutRestoresThePriorityAlsoAfterTheTimerHasStoppe
   LowerPriorityUntilTimeout();
   scheduler_->StopTimer();
   LowerPriorityUntilTimeout();
-  std::this_thread::sleep_for(5 * ThreadScheduler::kIdlePriorityTimeout);
+  std::this_thread::sleep_for(5 * ThreadScheduler::kTimeout);
   LowerPriorityUntilTimeout();
 }
 
@@ -61,6 +62,46 @@ TEST_F(ThreadSchedulerTest, MoveKeepsTheAffinityMask) {
   ASSERT_EQ(sched_getaffinity(0, sizeof(cores_before), &cores_before), 0);
   EXPECT_TRUE(scheduler_->MoveToCore(scheduler_->GetCore()));
   EXPECT_FALSE(scheduler_->MoveToCore(CPU_SETSIZE));
+  ASSERT_EQ(sched_getaffinity(0, sizeof(cores_after), &cores_after), 0);
+  EXPECT_TRUE(CPU_EQUAL(&cores_before, &cores_after));
+}
+
+TEST_F(ThreadSchedulerTest, KeepsAPolicyThatIsSetWhileThePriorityIsLowered) {
+  const sched_param parameters{};
+  // The timeout can race with the change.
+  for (int policy = SCHED_OTHER; policy != SCHED_BATCH;) {
+    scheduler_->LowerPriority();
+    ASSERT_EQ(sched_setscheduler(0, SCHED_BATCH, &parameters), 0);
+    scheduler_->RestorePriority();
+    policy = sched_getscheduler(0);
+  }
+  ASSERT_EQ(sched_setscheduler(0, SCHED_OTHER, &parameters), 0);
+}
+
+// Without the timeout, the move ends only once this thread has run on the busy core.
+TEST_F(ThreadSchedulerTest, TimeoutEndsAMoveToTheCoreOfARealTimeThread) {
+  cpu_set_t cores_before{};
+  ASSERT_EQ(sched_getaffinity(0, sizeof(cores_before), &cores_before), 0);
+  if (CPU_COUNT(&cores_before) == 1) GTEST_SKIP() << "it requires two cores";
+  const int busy_core = scheduler_->GetCore();
+  EXPECT_FALSE(scheduler_->IsRealTime(gettid()));
+  bool has_left_busy_core = false;
+  for (int count = 0; count < 20 && !has_left_busy_core; ++count) {
+    std::promise<bool> is_real_time;
+    const std::jthread thread([&](const std::stop_token& stop_token) {
+      cpu_set_t cores{};
+      CPU_SET(busy_core, &cores);
+      const sched_param parameters{.sched_priority = 1};
+      is_real_time.set_value(sched_setaffinity(0, sizeof(cores), &cores) == 0 &&
+                             sched_setscheduler(0, SCHED_FIFO, &parameters) == 0);
+      while (!stop_token.stop_requested()) continue;
+    });
+    if (!is_real_time.get_future().get()) GTEST_SKIP() << "it requires SCHED_FIFO";
+    scheduler_->MoveToCore(busy_core);
+    has_left_busy_core = scheduler_->GetCore() != busy_core;
+  }
+  EXPECT_TRUE(has_left_busy_core);
+  cpu_set_t cores_after{};
   ASSERT_EQ(sched_getaffinity(0, sizeof(cores_after), &cores_after), 0);
   EXPECT_TRUE(CPU_EQUAL(&cores_before, &cores_after));
 }
