@@ -65,7 +65,8 @@ void CallerColocation::MoveToCaller() {
   const Duration duration = inspector_.ReadClock() - start_time;
   if (has_moved && duration <= kMaxMoveDuration) return;
   Suspend();
-  PauseFor(std::min(kSuspensionDuration * (duration / ThreadScheduler::kTimeout), kMaxSuspensionDuration));
+  PauseFor(std::min(kSuspensionDuration * (duration / ThreadScheduler::kTimeout),
+                    kMaxSuspensionDuration));
 }
 
 void CallerColocation::LowerPriority() {

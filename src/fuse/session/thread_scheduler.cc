@@ -118,8 +118,8 @@ class LinuxThreadScheduler final : public ThreadScheduler {
     cpu_set_t target_cores{};
   };
 
-  // The kernel keeps a thread within its last requested mask when its cpuset grows. So this requests
-  // all cores if that gives `allowed_cores`. Thread-safe.
+  // The kernel keeps a thread within its last requested mask when its cpuset grows. So this
+  // requests all cores if that gives `allowed_cores`. Thread-safe.
   void RestoreAffinity(const cpu_set_t& allowed_cores) {
     if (!is_affinity_restricted_) {
       cpu_set_t all_cores;
