@@ -181,6 +181,7 @@ An entry describes its own time, and the [manual](../README.md#documentation) th
 - [The kernel's lock on a shared directory](directory-lock.md)
 - [Answering repeated requests without their handlers](reply-table.md)
 - [FUSE over io_uring](fuse-over-io-uring.md)
+- [The cost of a path walk, and the event loop on its caller's core](caller-colocation.md)
 
 ## The change feed
 

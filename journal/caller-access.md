@@ -16,8 +16,7 @@ the address space or takes `exec_update_lock`. A readahead does not pin its thre
 | --- | --- | --- | --- |
 | `process_vm_writev` | A read into a mapping | `RevocableStore`, which every reply revokes first | The user's workers |
 | `process_vm_readv`, `/proc/TID/mem`, `maps`, `fd`, `fdinfo` | Buffers, AIO and io_uring entries, paths, file positions | `CallingThread::InspectMemoryUntil` drops the result unless the thread is still pinned | The user's workers |
-| `process_vm_readv`, `cwd`, `mounts` | The path of a `stat` that the reply table may answer | The same thread sends the reply afterwards | A receiver thread |
-| `syscall`, `stack`, `limits` and a `statx` of `fd/N` of a caller | Its call and size limit | An unanswered request that is no flush and no page read | The event loop, receiver threads |
+| `syscall`, `stack`, `stat`, `limits` and a `statx` of `fd/N` of a caller | Its call, core and size limit | An unanswered request that is no flush and no page read | The event loop, receiver threads |
 | `syscall`, `wchan` of any other thread | Whether it has applied a reply; a page read's call | `ReadBlockedCall`. The result only ends a wait | One worker for each thread |
 | `status`, `uid_map`, `gid_map` | Groups and capabilities | An unanswered request. The kernel checks permissions too | The event loop |
 | `status`, `schedstat` | State, signals, process id and CPU time | Nothing. They take no lock of the thread, and a reused id means that the first thread is past its reply | The event loop |
@@ -56,7 +55,6 @@ Each request of a split `read` now waits for a worker that reads the position, w
 
 These are from reading the code and the kernel, and no test has shown them.
 
-- A receiver thread waits for a path's own page, if that stalls after the kernel has copied it. The event loop then takes over its work.
 - The `statx` of a descriptor waits for a file system that ignores `AT_STATX_DONT_SYNC`, such as 9p, if the call also names a file there.
 - A read of `status` holds the address space for some microseconds. If the process exits just then, the reader unmaps it, and waits for the writeback of its dirty pages. 21,000 such exits beside renames caused no hang.
 

@@ -51,7 +51,7 @@ each miss.
 A request wakes every epoll waiter of `/dev/fuse`, and also one blocked reader. So either the loop waits for the device or a
 thread does, never both. Reads are serialized, which keeps the order of a `RELEASE` and the next `OPEN`.
 
-Only a receiver thread reads the path of a `stat`, because that can wait for a page fault. The loop reads the device again if the
+Only a receiver thread read the path of a `stat`, because that can wait for a page fault; [the kernel stack](caller-colocation.md#the-kernel-stack-instead-of-the-path) has replaced it. The loop reads the device again if the
 threads have made no progress for 20 ms.
 
 The first version let a wrong answer through: a nonblocking `flock` got `EAGAIN` after the holder's `close` had returned. Before
