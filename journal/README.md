@@ -30,6 +30,7 @@ An entry describes its own time, and the [manual](../README.md#documentation) th
 - [Overloaded servers: request queues, status floods and evictions](server-overload.md)
 - [A shard that stays overloaded](overload-collapse.md)
 - [Client hosts that fall behind](overloaded-hosts.md)
+- [Fewer wake-ups on a host that has fallen behind](poll-moderation.md)
 - [The tail of `rename` on a busy host](rename-latency.md)
 - [Packets per file](packets-per-file.md)
 

@@ -108,3 +108,38 @@ These are single runs of 6 to 12 s on disk. Their steal time of 19% about double
 | 128 tasks, no shared directory | 271 | 459 | 514 | 36; 390; 87 | 117 |
 
 So the longest sample is no pause, but 80 queued calls, and the shared directory doubles it. A closed loop of 128 tasks at 2,250 files/s has a mean task of 455 ms, whatever the file system does.
+
+## Two mounts with five times the p99
+
+Two saturated mounts on 8 vCPUs had a p99 from create to close of 790 ms, against 145 in 0.2.0, and the gate was suspected. With all processes on five cores and 128 tasks, it was 0.9 to 1.9 s, while a create
+outside the shared directory took at most 0.1 s. These are single runs of 8 s with one switch each, on a machine with other work:
+
+| Variant | p99 (ms) | A change's request in the shared directory (ms) | A turn of the event loop (ms) |
+| --- | --- | --- | --- |
+| Unchanged | 1,376 | 12 to 24 | 1.2 to 2.8 |
+| Without the gate | 1,032, and a verification of 15 s | 15 to 17 | 1.7 to 2.0 |
+| Without the barriers, which is incorrect | 1,434 | 8 to 11 | 1.3 to 2.6 |
+| The rename barrier runs during the commit | 814 | 10 to 12 | 1.9 to 2.2 |
+| Batches of 6 requests instead of 32 | 333 | 5 | 0.6 to 0.7 |
+| The same, and new requests are received before each start | 275; 298 | 7 to 9 | 0.8 to 0.9 |
+| Batches of 8, and the barrier during the commit | 312 | 5 | 0.8 |
+
+So the guess was wrong: the gate only decides who waits. The lock was the bottleneck of the whole job. A change under it needs about ten turns of the event loop: two to five requests, the commit's two messages,
+and up to five polls of the rename barrier, which took longer than the commit. The contended directory's own flow did not help, because all of a turn's requests start before the next poll.
+
+| Change | Cost |
+| --- | --- |
+| While four requests on contended directories are running, a batch has 6 requests. The queue then forms in `RequestQueue`, where those go first | 1 to 3% more CPU time per file, in four pairs that ran at the same moment with batches of 4 and 10 |
+| A file's rename in a contended directory drains the walks during its commit. Its request takes 5 ms instead of 8 | New walks wait for that commit, for at most 100 ms |
+
+| Three alternating runs, with batches of 4 from three requests | Before | Both changes |
+| --- | --- | --- |
+| Create to close: p99 (ms) | 1,443; 1,057; 1,376 | **233; 263; 225** |
+| Its median | 47; 35; 43 | 64; 84; 76 |
+| Files/s | 502; 578; 495 | 482; 405; 442 |
+
+That loss of rate is above the measured cost, and the machine's speed varied as much. The final limits are milder for that reason: batches of 6 from six requests gave 361 and 197 ms at 490 and 598 files/s, around 889 ms at 552.
+With 32 tasks, as on each pair of eight mounts, one pair of runs went from 85 to 66 ms.
+
+The median rises because the tasks that waited for the lock now compete for the event loop, and its queue is the new p99. Only less work per request lowers that.
+Letting admitted calls pass the early barrier, and polling throughout the commit, made no measurable difference.

@@ -57,6 +57,8 @@ The last one only moves the delay from the writer to the verifier. None shortens
 
 A limit on the active threads was rejected by reasoning. A mount cannot tell its host's other mounts from unrelated programs that use all cores, and beside those its rate is proportional to its threads.
 
+Less work for each request did help: see `poll-moderation.md`.
+
 ## `mkdir` in a split directory
 
 Its stalls at the design size had not been reproduced with those of `rmdir` (`bugs/link-count-of-a-split-directory.md`), because that test used separate mounts for the two.

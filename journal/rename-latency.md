@@ -32,4 +32,5 @@ Alternating runs of 15 s at 700 files/s, on a machine with other work:
 | `rename` | 969; 2,970 | **267; 281** |
 | `rename` in the shared directory | 927; 2,533 | 253; 354 |
 
+A third run of the older build had 258 and 5,503 ms. Later runs of the newer one under overload had ratios of 1.2 to 1.4.
 The rest of the ratio, 1.3, is the second path walk. The rename of a directory still reads its paths.

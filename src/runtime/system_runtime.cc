@@ -5,6 +5,7 @@
 #include <unistd.h>
 
 #include <random>
+#include <thread>
 
 #include "runtime/system/audit_trace.h"
 #include "runtime/system/busy_waiter.h"
@@ -89,6 +90,10 @@ class LinuxRuntime final : public SystemRuntime {
     busy_waiter_.set_can_share_core(can_share_core);
     file_write_workers_.PollAfterNextJob();
   }
+  void ModeratePollsUntil(TimePoint deadline, Duration interval) override {
+    moderation_deadline_ = interval > 0s ? deadline : TimePoint();
+    poll_interval_ = interval;
+  }
   Network& network() override { return *network_; }
   Disk& disk() override { return *disk_; }
   size_t GetDescriptorLimit() override { return sysconf(_SC_OPEN_MAX); }
@@ -98,6 +103,12 @@ class LinuxRuntime final : public SystemRuntime {
  private:
   void PollInput(TimePoint deadline) {
     TimePoint now = GetTime();
+    if (now < moderation_deadline_) {
+      std::this_thread::sleep_for(std::min(deadline, last_poll_time_ + poll_interval_) - now);
+      poller_.Poll(GetTime(), deadline);
+      last_poll_time_ = GetTime();
+      return;
+    }
     if (const TimePoint end_time = std::min(deadline, busy_poll_deadline_); now < end_time) {
       if (busy_waiter_.WaitUntil([&] { return poller_.Poll(now, now); }, end_time - now)) return;
       now = GetTime();
@@ -105,6 +116,9 @@ class LinuxRuntime final : public SystemRuntime {
     poller_.Poll(now, deadline);
   }
 
+  TimePoint moderation_deadline_;
+  Duration poll_interval_{};
+  TimePoint last_poll_time_;  // Of a moderated poll.
   TimePoint busy_poll_deadline_;
   BusyWaiter busy_waiter_;
   bool is_busy_poll_enabled_ = IsBusyPollEnabled();

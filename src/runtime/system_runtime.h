@@ -38,6 +38,8 @@ class SystemRuntime : public Runtime {
   Task<> WaitUntilReadable(int file_descriptor);
   // The same for repeated waits, with fewer system calls. One watcher per descriptor.
   virtual std::unique_ptr<DescriptorWatcher> WatchDescriptor(int file_descriptor) = 0;
+  // Until `deadline`, an idle event loop polls for input only once per `interval`, or at a timer.
+  virtual void ModeratePollsUntil(TimePoint deadline, Duration interval) = 0;
   // Waits for SIGINT or SIGTERM.
   virtual Task<> WaitForTerminationSignal() = 0;
 };

@@ -32,12 +32,13 @@ Struct ConsumeStruct(std::string_view& message) {
   return result;
 }
 
-void CountHit() {
+}  // namespace
+
+void TableResponder::RecordHit(const ReplyTable::Query& query) const {
   thread_local uint32_t hit_count = 0;
   if (++hit_count % kHitCountPerIncrement == 0) kHitCount.Increment(kHitCountPerIncrement);
+  if (hit_observer_) hit_observer_(query.header, query.time);
 }
-
-}  // namespace
 
 bool TableResponder::IsQuery(std::string_view message) {
   const auto header = ConsumeStruct<fuse_in_header>(message);
@@ -70,7 +71,7 @@ bool TableResponder::FindReply(std::string_view message, bool may_yield, TableRe
     outcome = table_.FindReply(query, reply);
   }
   if (outcome != ReplyTable::Outcome::kHit) return false;
-  CountHit();
+  RecordHit(query);
   return true;
 }
 
@@ -93,7 +94,7 @@ bool TableResponder::FindReadReply(const ReplyTable::Query& query, const fuse_re
   table_.read_table().RecordHit(FileHandle{request.fh}, request.offset, GetTotalSize(*data));
   reply.header.len += GetTotalSize(*data);
   reply.data = *std::move(data);
-  CountHit();
+  RecordHit(query);
   return true;
 }
 

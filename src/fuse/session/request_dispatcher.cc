@@ -68,6 +68,8 @@ std::optional<uint32_t> GetThreadRank(const fuse_in_header& header) {
 
 Task<Status> RequestDispatcher::ServeRequests(fuse_session* session, KernelNode root) {
   session_ = session;
+  if (responder_ != nullptr)
+    responder_->SetHitObserver(std::bind_front(&PollModeration::RecordTableHit, &moderation_));
   reader_.emplace(runtime_, fuse_session_fd(session_), root, responder_, colocation_);
   const absl::Cleanup stop_watching = [this] { reader_->StopWatching(); };
   while (true) {
@@ -135,6 +137,7 @@ void RequestDispatcher::RouteRequest(Bytes message, TimePoint now) {
     if (const auto routed = routed_markers_.extract(header.unique)) routed.mapped()->Set();
     return;
   }
+  if (responder_ != nullptr) moderation_.RecordTableMiss(header, now);
   if (header.opcode == FUSE_INTERRUPT) {
     if (auto entry = queue_.RemoveRequest(ReadStruct<fuse_interrupt_in>(message).unique))
       StartRequest(std::move(entry->message));

@@ -8,6 +8,7 @@
 #include "base/ids.h"
 #include "base/result.h"
 #include "fuse/session/device_reader.h"
+#include "fuse/session/poll_moderation.h"
 #include "fuse/session/request_queue.h"
 #include "runtime/system_runtime.h"
 
@@ -64,6 +65,8 @@ class RequestDispatcher {
   TableResponder* responder_;
   std::function<void(bool)> batch_handler_;
   fuse_session* session_ = nullptr;
+  PollModeration moderation_{std::bind_front(&RequestDispatcher::GetProcessId, this),
+                             std::bind_front(&SystemRuntime::ModeratePollsUntil, &runtime_)};
   std::optional<DeviceReader> reader_;
   uint64_t last_marker_id_ = 0;
   absl::flat_hash_map<uint64_t, std::shared_ptr<Event>> routed_markers_;  // By request id.

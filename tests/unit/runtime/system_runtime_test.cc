@@ -37,6 +37,20 @@ TEST_F(SystemRuntimeTest, PostRunsOnTheEventLoop) {
   EXPECT_EQ(thread_id, std::this_thread::get_id());
 }
 
+TEST_F(SystemRuntimeTest, ModeratedPollWaitsForItsIntervalOrATimer) {
+  const auto run_workers = [&]() -> Task<> {
+    for (int count = 0; count < 3; ++count) co_await runtime_->RunOnWorker([] {});
+  };
+  const TimePoint start_time = runtime_->GetTime();
+  runtime_->ModeratePollsUntil(TimePoint::max(), /*interval=*/20ms);
+  runtime_->Run(run_workers());
+  EXPECT_GE(runtime_->GetTime() - start_time, 40ms);
+  runtime_->ModeratePollsUntil(TimePoint::max(), /*interval=*/24h);
+  runtime_->Run(runtime_->Sleep(1ms));
+  runtime_->ModeratePollsUntil(runtime_->GetTime(), /*interval=*/24h);
+  runtime_->Run(run_workers());
+}
+
 TEST_F(SystemRuntimeTest, CancelledWorkerFunctionStillRunsBesideOthers) {
   const auto both_running = std::make_shared<std::latch>(2);
   const auto wait_for_other = [both_running] { both_running->arrive_and_wait(); };
