@@ -143,3 +143,4 @@ With 32 tasks, as on each pair of eight mounts, one pair of runs went from 85 to
 
 The median rises because the tasks that waited for the lock now compete for the event loop, and its queue is the new p99. Only less work per request lowers that.
 Letting admitted calls pass the early barrier, and polling throughout the commit, made no measurable difference.
+The commit "Try three more ways to shorten the hold of a directory's lock" has those two and the extra receipt of requests; the next one reverts it.

@@ -41,7 +41,6 @@ Task<> RenameBarrier::PrepareDirectoryReply(ThreadPointer thread, KernelNode dir
       renames_.Extract(directory.id);
       break;
     }
-    if (rename->is_committing && thread->trace.admission != DirectoryGate::Admission{}) break;
     const auto walk = held_walks_.emplace(held_walks_.end(), directory.id, rename.get());
     const absl::Cleanup end_hold = [&] { held_walks_.erase(walk); };
     co_await runtime_.Sleep(delay);
@@ -91,16 +90,9 @@ Task<Result<RenameBarrier::Guard>> RenameBarrier::RunContendedRename(
   const auto rename = std::make_shared<Rename>(Rename{.reply = {.thread = std::move(thread)}});
   const Guard guard = MakeReplyGuard(rename);
   TaskScope concurrent_drain;
-  rename->is_committing = true;
-  concurrent_drain.Spawn([&]() -> Task<> {
-    while (true) {
-      co_await DrainWalks(rename, {&source, 1}, kCommitHoldTimeout);
-      co_await runtime_.Sleep(500us);
-    }
-  });
+  concurrent_drain.Spawn(DrainWalks(rename, {&source, 1}, kCommitHoldTimeout));
   CO_RETURN_IF_ERROR(co_await std::move(change));
   concurrent_drain.Cancel();
-  rename->is_committing = false;
   co_await DrainWalks(rename, {&source, 1});
   co_return guard;
 }

@@ -81,7 +81,6 @@ class RenameBarrier {
     Reply reply;
     TimePoint deadline;
     bool is_answered = false;
-    bool is_committing = false;
     int remaining_poll_count = 0;  // Of the request queue. It outlasts a cancelled DrainWalks.
   };
   struct HeldWalk {

@@ -82,8 +82,7 @@ Task<Status> RequestDispatcher::ServeRequests(fuse_session* session, KernelNode 
     }
     // Callers that are answered at once send their next requests, which then share the output.
     for (int count = 0; count < queue_.GetBatchSize(); ++count) {
-      const bool is_short = queue_.GetBatchSize() == RequestQueue::kShortBatchSize;
-      if (count == 0 || is_short || !queue_.has_ready_flow()) CO_RETURN_IF_ERROR(ReceiveRequests());
+      if (count == 0 || !queue_.has_ready_flow()) CO_RETURN_IF_ERROR(ReceiveRequests());
       if (fuse_session_exited(session_) != 0) co_return {};
       const TimePoint now = runtime_.GetTime();
       queue_.ExpireCosts(now);
