@@ -390,7 +390,6 @@ Task<Result<int>> PageCache::PrepareOpenReply(FileHandle handle, pid_t thread_id
   co_await evicted_releases_.WaitForEnd(node_id, node_id);  // They share the pages.
   if (retained_pages_.Contains(file->inode)) co_await ReuseRetainedPages(handle);
   if (!open_nodes_.at(node_id).hidden_inode) {
-    if (!IsReadable(open_files_.at(handle).open_flags)) co_return 0;
     CO_ASSIGN_OR_RETURN(const auto hidden_inode, co_await kernel_.CreateHiddenInode());
     if (!hidden_inode) co_return 0;
     if (!open_nodes_.at(node_id).hidden_inode) SetHiddenInode(*file, hidden_inode);
