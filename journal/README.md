@@ -42,6 +42,7 @@ An entry describes its own time, and the [manual](../README.md#documentation) th
 - [The servers' speed](server-speed.md)
 - [The CPU time and packets of a lightly loaded client](client-cpu.md)
 - [The CPU time of a file](cpu-per-file.md)
+- [The cost of a mount's handlers](handler-cost.md)
 - [The speed of one sequential caller](single-threaded-speed.md)
 - [Profile-guided optimization](profile-guided-optimization.md)
 

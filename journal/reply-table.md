@@ -42,6 +42,8 @@ The lock fence concerns only opens and changes, and the activity counters only c
 The barriers conclude from `/proc` that a blocked thread has its reply. That is false between a hit and its write, so the table
 counts each thread's unsent replies.
 
+The hashes of a complete directory's names [also answer](handler-cost.md#changes) the first lookup of a missing name.
+
 A missing name is answered only after `/proc` has shown that the call creates no file. The handler used to skip that read for
 a thread that was alone in its directory, and to record a possible create instead. That would have held the directory's row after
 each miss.
