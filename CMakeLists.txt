@@ -18,6 +18,28 @@ if(EPOCHFS_SANITIZERS)
   add_link_options(-fsanitize=${EPOCHFS_SANITIZERS})
 endif()
 
+# Profile-guided optimization (journal/profile-guided-optimization.md).
+option(EPOCHFS_INSTRUMENTED "Record the profile for scripts/update-profile.sh" OFF)
+# Otherwise the profile's name for a function with internal linkage has the checkout's path.
+set(profile_name_option "SHELL:-mllvm -static-func-full-module-prefix=false")
+if(EPOCHFS_INSTRUMENTED)
+  set(profile_options -fprofile-generate ${profile_name_option})
+  add_link_options(-fprofile-generate)
+elseif(NOT EPOCHFS_SANITIZERS)
+  set(text_profile ${PROJECT_SOURCE_DIR}/packaging/optimization.proftext)
+  file(SHA1 ${text_profile} profile_hash)  # A changed profile changes each compiler command.
+  set(profile ${profile_hash}.profdata)  # Ninja's relative path lets checkouts share ccache.
+  if(NOT EXISTS ${PROJECT_BINARY_DIR}/${profile})
+    execute_process(COMMAND llvm-profdata-19 merge ${text_profile} -o ${profile}
+                    WORKING_DIRECTORY ${PROJECT_BINARY_DIR} COMMAND_ERROR_IS_FATAL ANY)
+  endif()
+  set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS ${text_profile})
+  # A function that has changed since the training is compiled as without a profile.
+  set(profile_options -fprofile-use=${profile} ${profile_name_option} -Wno-backend-plugin
+                      -ffunction-sections -fsplit-machine-functions)
+  add_link_options(LINKER:-z,keep-text-section-prefix)
+endif()
+
 find_package(Threads REQUIRED)
 find_package(Boost 1.81 REQUIRED)
 find_package(Protobuf REQUIRED)

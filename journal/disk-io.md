@@ -93,3 +93,37 @@ against 873; 1,006; 941 on threads. So the write after a slow one uses a thread,
 | **Above 1 ms** | | 1,225; 1,590; 1,530 | 215; 320 |
 
 The first limit was the usual gain per write. It overlooked that writes on threads have outliers too.
+
+## Completions on tmpfs
+
+A write to tmpfs completes inside `io_submit`, but the node still signalled its eventfd, polled and read it. It now calls `io_getevents` before it blocks.
+Two clusters with 12 mounts each served 100 files/s at the same time, on a busy machine:
+
+| Storage nodes, per file | Before | After |
+| --- | --- | --- |
+| `epoll_wait`; `read` | 34.7; 16.6 | 19.5; under 0.2 |
+| CPU time, ms | 3.06; 3.61; 3.44 | 3.17; 3.40; 3.30 |
+
+That is a quarter of the system calls, but the gain in time is within the noise. The calls never blocked, and the nodes' 25 wake-ups per file remain.
+
+## What a commit costs on a disk
+
+In a run at a twelfth of the design size, a file took 10 commits and 53 disk requests. Submitting and completing them was about a third of the storage hosts' busy time, mostly in kernel threads.
+Each commit has two synced writes, and on ext4 without a journal each of those is a write, usually the inode for its mtime, and a flush. Nothing here was changed:
+
+| Option | Why not |
+| --- | --- |
+| One flush for a commit and its copy | They are in two files, and a sync of one promises nothing for the other. A copy inside the container is a new format, and is lost with that file |
+| One `io_submit` for both | The kernel merges submissions only from three requests on |
+| No `statx` after a commit, which is 3 to 5% of a node's profile | The descriptor's link count would miss a container that was moved away |
+| Fewer journal commits | See below |
+
+A trial made each shard leave a minimum interval between its journal batches. The saturated main job on tmpfs, on an idle 32-vCPU EPYC machine, in three rounds of 5 s. The first run was also the machine's first:
+
+| Interval | Files/s | CPU ms per file: storage nodes | Shards |
+| --- | --- | --- | --- |
+| **None** | 2,195; 2,816; 2,884 | 1.54; 1.15; 1.12 | 0.87; 0.73; 0.70 |
+| 1 ms | 2,504; 2,793; 2,855 | 1.12; 1.07; 1.08 | 0.78; 0.70; 0.69 |
+| 2 ms | 2,815; 2,833; 2,876 | 1.01; 1.02; 0.99 | 0.65; 0.63; 0.63 |
+
+It saves 3% of the CPU time and gains no rate. A few sequential callers would wait for the interval, and between machines the batches are further apart anyway.

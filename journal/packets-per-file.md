@@ -59,3 +59,47 @@ The next largest are 2.0 feed reads, 1.3 deletions, 0.8 link probes and 0.65 for
 | Feed reads every 50 ms instead of 20 | The feed's lag is at its limit of 100 ms at the design size |
 | Deletions every second instead of every 100 ms | About 1% of the CPU time, and a write that follows a removal would find its space later |
 | Fewer link probes | They time the detection of a server that some peers cannot reach |
+
+## A second account, at 0.3.1
+
+48 mounts, 4 shards and 36 nodes at 240 files/s and 200 epochs a minute, on disk, with an MTU of 60,000. The kernel had no netem, so the round trip was that of loopback,
+and other work overloaded the machine. One capture of 10 s had 66.6 packets per file. The last column scales each cause to 20,000 files/s by calculation.
+
+| Cause | Packets per file | At the design size |
+| --- | --- | --- |
+| Appends of file data and their responses | 13.8 | The same |
+| Journal appends and their responses | 13.7 | 2.4, at 0.4 batches per file |
+| Reads; further segments of large appends and reads | 2.4; 4.5 | The same |
+| Bare acknowledgements of large messages | 2.4 | The same |
+| Other bare acknowledgements of appends and reads | 3.0 | About 4: a slower file leaves more gaps of 40 ms |
+| Name changes and queries, with their acknowledgements | 10.7 | The same |
+| Of those, a rename or its response that missed the packet of the close | 1.2 | Unknown |
+| Revocations and releases | 1.7 | 2 to 3 |
+| Epochs, to clients and servers | 2.7 | 1.5 |
+| Feed reads; deletions | 4.1; 2.5 | 0.5; 0.6 |
+| New connections | 0.6 | 2 to 4 |
+| Heartbeats, probes, standbys, map backups and the rest | 4.5 | About 1 |
+
+**The target of 40 is out of TCP's reach.** The messages that the job needs, with their segments, are about 32 packets, and epochs within 250 ms and revocations add 4.
+Linux acknowledges every second segment at once and any other after 40 ms, which adds about 8. The last response of a file has no later request to carry its acknowledgement.
+Only a datagram transport would remove those. It needs its own congestion control, replay protection and firewall rules, and was not built.
+
+### Concurrent files
+
+A file that was created before the previous one's first write went to a random group. At 5 files/s and 20 ms for a create, that is a tenth of a mount's files, and more on an
+overloaded host. Each needs up to three new connections, and its reader one more. Now four such files get a lasting group each, and all four change together, so
+files that are written at once still lie on different groups. `placement_simulation` has three writers on each client in its case `concurrent`, and is deterministic:
+
+| | Before | After |
+| --- | --- | --- |
+| One client's connections after 600 files | 115 | 16 |
+| Create to close: p50, p99, longest (ms) | 12.3, 41.9, 52 | 12.1, 41.5, 49 |
+
+Its other cases are unchanged. By calculation, that saves about one packet per file at the design size; it was not measured there.
+
+| Not built | Why not |
+| --- | --- |
+| A close waits 20 ms for the rename, not 5 | A fifth to two fifths of the renames came later on this machine. But it saves at most one packet, and delays the feed's record of every other last close |
+| Deletions 32 ms apart, not 8 | At the design size, a batch would be full first, which halves the interval again |
+| Epochs that wait for another response | A client calls its relay's shard about once a second, and an epoch has 250 ms |
+| No `TCP_QUICKACK` call after a recent read | It saves five cheap system calls per file, but costs a packet whenever the loop was late |

@@ -41,6 +41,11 @@ add_module(client epochfs_protocol epochfs_stream absl::time)
 add_module(fuse epochfs_client PkgConfig::fuse3 PkgConfig::liburing absl::synchronization
            absl::time)
 
+# The modules of servers and clients. The load generator is the same with and without a profile.
+foreach(name proto base runtime rpc map stream storage protocol shard feed metadata client fuse)
+  target_compile_options(epochfs_${name} PRIVATE ${profile_options})
+endforeach()
+
 add_module(bench epochfs_client epochfs_feed epochfs_config)
 
 add_module(inspection epochfs_client)
