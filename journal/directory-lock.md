@@ -139,6 +139,8 @@ and up to five polls of the rename barrier, which took longer than the commit. T
 | Files/s | 502; 578; 495 | 482; 405; 442 |
 
 That loss of rate is above the measured cost, and the machine's speed varied as much. The final limits are milder for that reason: batches of 6 from six requests gave 361 and 197 ms at 490 and 598 files/s, around 889 ms at 552.
+With batches of 6 from four requests, which is the present rule, f94ee39f had 367; 375; 451 ms at 390; 369; 331 files/s, and 44942827 had 1,317; 1,267; 1,887 ms at 352; 418; 275. That pair includes other changes.
+The same ratio would take 790 ms to about 220, so 145 is probably missed. Neither the eight vCPUs nor the eight mounts on disk were measured here.
 With 32 tasks, as on each pair of eight mounts, one pair of runs went from 85 to 66 ms.
 
 The median rises because the tasks that waited for the lock now compete for the event loop, and its queue is the new p99. Only less work per request lowers that.

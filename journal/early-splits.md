@@ -55,3 +55,4 @@ In the runs above, the 60 nodes had 18,400 to 24,400 connections before and 15,2
 | Feed reads: 0.8 | They are 6,000 a second at any rate, or about 0.3% of the cores |
 | Lookups of missing names in the shared directory: 0.25 | Only the shard knows that nobody has created the name since the listing |
 | Listing the shared directory: 128 ms | It is 1.3% of the tasks' time. A larger `st_blksize` would save kernel requests, but make `ls -l` prefetch later |
+| The shared directory's 20 to 39 partitions, where its load needs about 8 | By estimate, the others cause 0.3 of a file's 7.9 requests at shards, or 1% of its packets. Only a run at the design size could test another policy |

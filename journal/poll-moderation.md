@@ -58,6 +58,7 @@ The machine's speed varied by a factor of 2 within minutes. So each of the follo
 
 In the overloaded pairs, the p99 from create to close fell from 3,272 and 7,114 ms to 346 and 413, and the longest verification from 9.6 and 25 s to 7.3 and 8.3.
 Two earlier pairs at 250 files/s, beside compilers on the same cores, verified fewer files within their 20 s: 83 and 93 files/s against 128 and 105. Their CPU time in all was 2% higher and 20% lower.
+Another process's 200 `stat` calls on an overloaded mount took 196 to 333 ms, against 86 to 169 without moderation. Without the rule for other processes, each of their requests would wait for an interval.
 A first version, with half the step from 4 ms on, gained as much with 200 tasks, but hardly started with 100 tasks on 18 mounts.
 
 ## What remains
