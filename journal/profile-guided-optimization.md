@@ -49,3 +49,17 @@ The release build uses `packaging/optimization.proftext`, which `scripts/update-
 - **The load generator, the command line, the tests and sanitizer builds do not use it.**
 
 The cost: an update takes a second build of about 55 minutes of CPU time and 4 minutes of training, and then recompiles most of `src/`.
+
+## The committed profile
+
+It was trained at `7c498113`, and both builds are of `28de910b`, whose mount had changed since. These ran on five cores of a machine that other work overloaded, on tmpfs.
+The main job ran on two clusters at the same time, with 18 mounts and 150 files/s offered to each. The other two jobs are not in the training, and alternated; they show only that neither became clearly slower.
+
+| | `-O2` | With the profile |
+| --- | --- | --- |
+| Main job, CPU ms per file | 11.31; 11.45; 10.86 | 10.74; 10.59; 9.81 |
+| Of that, mounts | 6.25; 6.26; 5.50 | 5.75; 5.72; 5.01 |
+| Storage nodes | 3.04; 3.02; 3.26 | 3.01; 2.94; 2.96 |
+| Shards | 2.02; 2.17; 2.10 | 1.98; 1.92; 1.83 |
+| SQLite bulk load, s | 7.26; 3.81; 7.07 | 5.45; 3.83; 3.94 |
+| `tar x`, s | 12.12; 9.62; 12.43 | 11.46; 11.19; 7.55 |
