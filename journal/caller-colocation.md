@@ -81,6 +81,20 @@ A saturated mount has no single caller, so only the stack helps it. On an idle 3
 The first pair had 6 to 9% of steal time. In the last pair, which had the least, the first version of colocation made everyday jobs slower: `tar x` took 5.2 s instead of 3.6, `rm -r` 1.4 instead of 0.9,
 and `ls -lR` 1.5 instead of 1.2. The event loop already polled for those. The pause and the kept policy were added for that reason.
 
+With those, `dd6048f7` alternated with a build that never colocates, on an idle machine and on tmpfs. Everyday jobs neither gain nor lose there, except perhaps the last:
+
+| Seconds | Never | Colocation |
+| --- | --- | --- |
+| `tar x` | 3.99; 3.54; 4.37; 4.26 | 3.86; 3.48; 3.97; 3.82 |
+| `git clone` | 2.74; 2.54; 2.76; 2.97 | 2.76; 2.36; 2.83; 2.61 |
+| `ls -lR` | 1.59; 1.32; 1.43; 1.74 | 1.46; 1.46; 1.40; 1.41 |
+| `du` | 0.25; 0.23; 0.25; 0.28 | 0.25; 0.25; 0.26; 0.26 |
+| `rm -r` | 0.95; 0.82; 0.94; 1.01 | 0.96; 0.93; 0.92; 0.91 |
+| `git status` | 0.17; 0.17; 0.16; 0.21 | 0.18; 0.18; 0.21; 0.18 |
+
+The gain needs idle cores. When other work saturated the 4 vCPUs, about 1% of the replies or fewer were colocated. That also prevented a repetition of the first table with the pause and the bounded move.
+No run had a network's round trip, which makes the tasks of one mount overlap more often.
+
 ## What is left
 
 In a saturated mount, waking the callers is 26% of the CPU time, the stack 6%, `/proc/TID/syscall` 6%, reading requests 7%, and the handlers of lookups and getattrs 10%. None of these designs was built:
