@@ -27,11 +27,9 @@ constexpr Duration kRecentUseDuration = 1s;
 // After a random time between this and twice this, a client contacts a successor itself, in case
 // the other shards cannot reach that.
 constexpr Duration kMinProxyTimeout = 2500ms;
-// It does so this long before the end of its lease at the latest, so that it is not evicted.
-constexpr Duration kProxyLeaseMargin = 1s;
-// Calls are late after a takeover because of the takeover itself, so a successor gets no probe for
-// this long after it has answered the proxy, and after it has opened the session in that time.
-constexpr Duration kSuccessorProbeDelay = 1500ms;
+// It does so this long before the end of its lease at the latest. An eviction can follow 2 s after
+// that end, and the client may first need 4 s to find a relay.
+constexpr Duration kProxyLeaseMargin = 2500ms;
 constexpr Duration kMinRetryDelay = 5ms;
 constexpr Duration kMaxRetryDelay = 500ms;
 // The rates of two hosts' clocks differ by at most 1 / kClockDriftDivisor.
@@ -173,7 +171,6 @@ Task<> ShardSession::WaitForSuccessor() {
       lease_.expiry() - kProxyLeaseMargin);
   co_await runtime.WaitForIdle();  // The same map may have takeovers of the other sessions' shards.
   if (co_await CallProxy(/*ended_session_id=*/0) && session_id_ != 0) {
-    first_probe_time_ = runtime.GetDeadline(kSuccessorProbeDelay);
     ended_session_id_ = session_id_;
     EndSession();
   }
@@ -411,7 +408,7 @@ bool ShardSession::HasDelayedStreamRequest() const {
 void ShardSession::SuspectServer() {
   // A paused server may also be this client's map relay, which would hide the failover.
   context_.map_follower.Refresh();
-  if (!IsWaitingForSuccessor() && context_.runtime.GetTime() >= first_probe_time_)
+  if (!IsWaitingForSuccessor())
     context_.silence_reporter.CheckShard(shard_id_, last_call_duration_);
 }
 
@@ -462,6 +459,9 @@ Task<Status> ShardSession::Open() {
       request.add_create_request_ids(request_id);
   }
 
+  // After a takeover, no call may be waiting, but the shard already counts toward an eviction.
+  TaskScope watchdog;
+  watchdog.Spawn(SuspectServerAfter(kSlowCallInterval));
   Backoff backoff(context_.runtime, kMinRetryDelay, kMaxRetryDelay);
   while (true) {
     request.set_epoch(ToInteger(context_.map_follower.epoch()));
@@ -478,8 +478,6 @@ Task<Status> ShardSession::Open() {
     if (status) {
       ApplyResponseHeader(response.header(), send_time);
       successor_wait_.Cancel();  // It concerns an earlier session.
-      if (send_time < first_probe_time_)
-        first_probe_time_ = context_.runtime.GetDeadline(kSuccessorProbeDelay);
       session_id_ = response.session_id();
       writer_ = WriterConfirmation(response.takeover_epoch());
       rollback_count_ = response.rollback_count();

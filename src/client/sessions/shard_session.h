@@ -204,7 +204,6 @@ class ShardSession {
   uint64_t takeover_epoch_ = 0;
   uint64_t ended_session_id_ = 0;  // From the end of WaitForSuccessor until TryCloseThroughProxy.
   TimePoint proxy_deadline_;
-  TimePoint first_probe_time_ = TimePoint::min();
   WriterConfirmation writer_;
   uint64_t failed_confirmation_count_ = 0;
   // Only during `use_cache`. A call may take effect at its start, however late it is confirmed.

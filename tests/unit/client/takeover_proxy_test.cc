@@ -137,6 +137,28 @@ TEST_P(TakeoverProxyTest, CallsAndFurtherFaultsRaceWithTheRemovals) {
   ExpectCoherenceWithoutEviction();
 }
 
+// The successor counts on from the silence that its predecessor has stored.
+TEST(TakeoverRelayTest, IdleClientProbesASuccessorThatOnlyItsProxyReaches) {
+  NamespaceFixture fixture({.shard_count = 2, .metadata_server_count = 4}, {}, /*seed=*/1,
+                           /*client_count=*/1);
+  Simulator& simulator = fixture.simulator();
+  SimulatedCluster& cluster = fixture.cluster();
+  const ShardId shard_id = GetShard(fixture.GetInodeId("/a"));
+  Client& client = *fixture.clients()[0];
+  ASSERT_OK(simulator.Run(WriteFile(client, "/a/file", "content")));
+  for (const char* path : {"/a/file", "/b/file"})
+    ASSERT_OK(simulator.Run(OpenFileHandle(client, path, O_RDONLY | O_CREAT)));
+  simulator.RunFor(5s);
+  const uint64_t takeover_count = simulator.GetTracePointCount("shard.serving");
+  cluster.GetActiveServer(shard_id).Crash();
+  simulator.network().Partition(cluster.GetClientProcess(client),
+                                cluster.GetStandbyServer(shard_id));
+  ASSERT_TRUE(simulator.RunUntil(
+      [&] { return simulator.GetTracePointCount("shard.serving") > takeover_count; }));
+  EXPECT_TRUE(simulator.RunUntil(
+      [&] { return simulator.GetTracePointCount("client.calls_relayed") > 0; }, 4s));
+}
+
 INSTANTIATE_TEST_SUITE_P(Seeds, TakeoverProxyTest,
                          testing::ValuesIn(GetTestSeeds(/*default_seed_count=*/2)));
 
