@@ -23,6 +23,12 @@ enum class ThreadState : uint8_t {
   kExited,
 };
 
+// How long a thread has waited for a core since its start, and how often it has got one.
+struct CoreWaits {
+  Duration total_duration{};
+  int64_t count = 0;
+};
+
 // The io_uring submission queues of a process.
 struct IoUringQueues {
   struct Submission {
@@ -53,6 +59,8 @@ class CallerInspector {
   virtual ThreadState ReadState(pid_t thread_id) = 0;
   // Returns Duration::max() if it is unknown, as after the thread's exit.
   virtual Duration ReadCpuTime(pid_t thread_id) = 0;
+  // Returns zeros if they are unknown.
+  virtual CoreWaits ReadCoreWaits(pid_t thread_id) = 0;
   // Returns whether the thread will exit as soon as its request is answered.
   virtual bool HasFatalSignalPending(pid_t thread_id) = 0;
   // Returns RLIMIT_FSIZE.

@@ -141,6 +141,10 @@ void ParseIdMap(const std::string& id_map,
   }
 }
 
+std::string ReadSchedulerStatistics(pid_t thread_id) {
+  return ReadThreadFile(thread_id, fmt::format("task/{}/schedstat", thread_id));
+}
+
 class ProcInspector final : public CallerInspector {
  public:
   TimePoint ReadClock() override { return std::chrono::steady_clock::now(); }
@@ -214,8 +218,17 @@ class ProcInspector final : public CallerInspector {
   }
 
   Duration ReadCpuTime(pid_t thread_id) override {
-    const std::string text = ReadThreadFile(thread_id, fmt::format("task/{}/schedstat", thread_id));
+    const std::string text = ReadSchedulerStatistics(thread_id);
     return text.empty() ? Duration::max() : Duration(ParseNumber(text, ""));
+  }
+
+  CoreWaits ReadCoreWaits(pid_t thread_id) override {
+    int64_t cpu_time_ns = 0;
+    int64_t wait_time_ns = 0;
+    int64_t wait_count = 0;
+    std::istringstream(ReadSchedulerStatistics(thread_id)) >> cpu_time_ns >> wait_time_ns >>
+        wait_count;
+    return {.total_duration = Duration(wait_time_ns), .count = wait_count};
   }
 
   bool HasFatalSignalPending(pid_t thread_id) override;

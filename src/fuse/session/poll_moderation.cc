@@ -47,10 +47,27 @@ void PollModeration::RecordRequest(const fuse_in_header& header, bool is_answere
   // The id 0 stands for all threads outside the mount's PID namespace.
   const bool is_consecutive =
       std::exchange(thread.receiver_hit_count, hit_count) == hit_count && thread_id != 0;
-  if (is_consecutive && header.opcode == FUSE_LOOKUP && header.nodeid == thread.getattr_node_id)
+  if (is_consecutive && header.opcode == FUSE_LOOKUP && header.nodeid == thread.getattr_node_id) {
     thread.steps.Add({1, std::min(now - thread.last_request_time, kMaxStepDuration)});
+    SampleCoreWaits(thread_id, thread, now);
+  }
   thread.getattr_node_id = header.opcode == FUSE_GETATTR && is_answered ? header.nodeid : 0;
   thread.last_request_time = now;
+}
+
+void PollModeration::SampleCoreWaits(pid_t thread_id, Thread& thread, TimePoint now) {
+  if (!thread.sample_start) {
+    if (remaining_sample_count_ == 0) return;
+    --remaining_sample_count_;
+    thread.sample_start = read_core_waits_(thread_id);
+    thread.sample_start_time = now;
+  } else if (now >= thread.sample_start_time + kWindowDuration / 2) {
+    const CoreWaits start = *thread.sample_start;
+    const CoreWaits end = read_core_waits_(thread_id);
+    thread.sample_start.reset();
+    if (end.count > start.count)
+      sampled_core_waits_.Add({end.count - start.count, end.total_duration - start.total_duration});
+  }
 }
 
 void PollModeration::StartWindow(TimePoint now) {
@@ -58,15 +75,27 @@ void PollModeration::StartWindow(TimePoint now) {
   absl::erase_if(threads_, [&](const auto& entry) {
     return entry.second.last_request_time < std::max(window_start_time_, now - 2 * kWindowDuration);
   });
-  const Duration interval = EvaluateWindow();
-  if (interval > 0s) kWindowCount.Increment();
+  Duration step_duration = FindSlowStepDuration();
+  remaining_sample_count_ = step_duration > 0s ? kMaxSampleCountPerWindow : 0;
+  if (const Steps waits = std::exchange(sampled_core_waits_, {});
+      waits.count > 0 || step_duration == 0s) {
+    mean_core_wait_ = waits.GetMeanDuration();
+  }
+  step_duration = std::min(step_duration, kMaxStepToCoreWaitRatio * mean_core_wait_);
+  Duration interval = 0s;
+  if (step_duration >= kMinStepDuration) {
+    interval = std::min(step_duration * kIntervalPercentOfStep / 100, kMaxInterval);
+    kWindowCount.Increment();
+    for (const auto& [thread_id, thread] : threads_)
+      slow_process_ids_.insert(get_process_id_(thread_id));
+  }
   moderate_polls_(now + 2 * kWindowDuration, interval);
   for (auto& [thread_id, thread] : threads_) thread.steps = {};
   window_start_time_ = now;
   window_start_hit_count_ = receiver_hit_count_;
 }
 
-Duration PollModeration::EvaluateWindow() {
+Duration PollModeration::FindSlowStepDuration() {
   Steps all_steps;
   for (const auto& [thread_id, thread] : threads_) all_steps.Add(thread.steps);
   // If receiver threads have answered many requests, the few steps are not representative.
@@ -82,9 +111,7 @@ Duration PollModeration::EvaluateWindow() {
   Duration step_duration = kMaxStepDuration;
   for (const auto& [process_id, steps] : process_steps)
     step_duration = std::min(step_duration, steps.GetMeanDuration());
-  if (step_duration < kMinStepDuration) return 0s;
-  for (const auto& [process_id, steps] : process_steps) slow_process_ids_.insert(process_id);
-  return std::min(step_duration * kIntervalPercentOfStep / 100, kMaxInterval);
+  return step_duration < kMinStepDuration ? 0s : step_duration;
 }
 
 }  // namespace epochfs::fuse

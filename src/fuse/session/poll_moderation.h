@@ -13,20 +13,26 @@
 
 #include <atomic>
 #include <functional>
+#include <optional>
 #include <thread>
 
 #include "base/units.h"
+#include "fuse/caller/caller_inspector.h"
 
 namespace epochfs::fuse {
 
-// Belongs to the event loop that constructs it. It does no I/O and reads no clock.
+// Belongs to the event loop that constructs it. It reads no clock.
 class PollModeration {
  public:
   // The requests of one window determine the interval of the next.
   static constexpr Duration kWindowDuration = 200ms;
-  // A step is the time from the getattr of a directory to the lookup in it. Its thread does nothing
-  // else meanwhile. The mean step of every process must take this long.
+  // A step is the time from the getattr of a directory to the lookup in it. The mean step of every
+  // process must take this long.
   static constexpr Duration kMinStepDuration = 2ms;
+  // A step also includes the wait for the directory's lock. So it counts only up to this multiple
+  // of the mean wait for a core, which the kernel reports for a few threads of a slow window.
+  static constexpr int kMaxStepToCoreWaitRatio = 2;
+  static constexpr int kMaxSampleCountPerWindow = 4;
   // Fewer threads gather too few requests.
   static constexpr size_t kMinThreadCount = 4;
   // A step includes one interval. So without a wait for a core, each window shortens the interval.
@@ -35,10 +41,13 @@ class PollModeration {
 
   // `moderate_polls` is SystemRuntime::ModeratePollsUntil.
   PollModeration(std::function<pid_t(pid_t)> get_process_id,
+                 std::function<CoreWaits(pid_t)> read_core_waits,
                  std::function<void(TimePoint, Duration)> moderate_polls)
-      : get_process_id_(std::move(get_process_id)), moderate_polls_(std::move(moderate_polls)) {}
+      : get_process_id_(std::move(get_process_id)),
+        read_core_waits_(std::move(read_core_waits)),
+        moderate_polls_(std::move(moderate_polls)) {}
 
-  // Call one of these for each request. Only RecordTableHit may be called by other threads.
+  // Call one of these before each reply. Only RecordTableHit may be called by other threads.
   void RecordTableHit(const fuse_in_header& header, TimePoint now);
   void RecordTableMiss(const fuse_in_header& header, TimePoint now) {
     RecordRequest(header, /*is_answered=*/false, now);
@@ -57,19 +66,26 @@ class PollModeration {
     TimePoint last_request_time;
     uint64_t receiver_hit_count = 0;  // At that time.
     Steps steps;                      // In this window.
+    std::optional<CoreWaits> sample_start;
+    TimePoint sample_start_time;
   };
 
   void RecordRequest(const fuse_in_header& header, bool is_answered, TimePoint now);
+  void SampleCoreWaits(pid_t thread_id, Thread& thread, TimePoint now);
   void StartWindow(TimePoint now);
-  // Returns 0 unless the window has been slow. Sets slow_process_ids_.
-  Duration EvaluateWindow();
+  // Returns the least mean step of a process, or 0 if the window has not been slow.
+  Duration FindSlowStepDuration();
 
   std::function<pid_t(pid_t)> get_process_id_;
+  std::function<CoreWaits(pid_t)> read_core_waits_;
   std::function<void(TimePoint, Duration)> moderate_polls_;
   const std::thread::id event_loop_id_ = std::this_thread::get_id();
   std::atomic<uint64_t> receiver_hit_count_ = 0;  // Those of other threads, which are not recorded.
   TimePoint window_start_time_;
-  uint64_t window_start_hit_count_ = 0;          // Of receiver_hit_count_.
+  int remaining_sample_count_ = 0;       // That may start in this window.
+  Steps sampled_core_waits_;             // Of the samples that have ended in this window.
+  Duration mean_core_wait_{};            // Of the last such samples, while the windows are slow.
+  uint64_t window_start_hit_count_ = 0;  // Of receiver_hit_count_.
   absl::flat_hash_map<pid_t, Thread> threads_;   // Of this window and the previous one.
   absl::flat_hash_set<pid_t> slow_process_ids_;  // Empty unless the polls are moderated.
 };

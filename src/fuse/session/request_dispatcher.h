@@ -66,6 +66,7 @@ class RequestDispatcher {
   std::function<void(bool)> batch_handler_;
   fuse_session* session_ = nullptr;
   PollModeration moderation_{std::bind_front(&RequestDispatcher::GetProcessId, this),
+                             std::bind_front(&CallerInspector::ReadCoreWaits, &GetProcInspector()),
                              std::bind_front(&SystemRuntime::ModeratePollsUntil, &runtime_)};
   std::optional<DeviceReader> reader_;
   uint64_t last_marker_id_ = 0;

@@ -63,6 +63,7 @@ class FakeCallerInspector final : public CallerInspector {
     return LockThread(thread_id).is_blocked_on_page;
   }
   std::optional<int> ReadCore(pid_t thread_id) override { return LockThread(thread_id).core; }
+  CoreWaits ReadCoreWaits(pid_t /*thread_id*/) override { return {}; }
   Duration ReadCpuTime(pid_t thread_id) override { return threads_[thread_id].cpu_time; }
   bool HasFatalSignalPending(pid_t /*thread_id*/) override { return false; }
   std::optional<uint64_t> ReadFileSizeLimit(pid_t thread_id) override {

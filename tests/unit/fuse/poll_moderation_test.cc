@@ -25,12 +25,14 @@ class PollModerationTest : public testing::Test {
     });
   }
   // Each of `thread_count` threads sends a getattr, and `next_opcode` after `step_duration`.
-  void RunSteps(Duration step_duration, Duration total_duration = 2 * kWindowDuration,
+  void RunSteps(Duration step_duration, Duration total_duration = 4 * kWindowDuration,
                 pid_t thread_count = PollModeration::kMinThreadCount) {
     for (const TimePoint end_time = now_ + total_duration; now_ < end_time;) {
       for (pid_t index = 0; index < thread_count; ++index)
         SendRequest(kFirstThread + index, FUSE_GETATTR, is_getattr_answered_);
       now_ += step_duration;
+      core_waits_.total_duration += std::min(step_duration, max_core_wait_);
+      ++core_waits_.count;
       for (pid_t index = 0; index < thread_count; ++index)
         SendRequest(kFirstThread + index, next_opcode_);
     }
@@ -40,9 +42,16 @@ class PollModerationTest : public testing::Test {
   TimePoint now_{1h};
   bool is_getattr_answered_ = true;
   uint32_t next_opcode_ = FUSE_LOOKUP;
+  Duration max_core_wait_ = Duration::max();  // The rest of a step waits for a lock.
+  CoreWaits core_waits_;
+  int read_count_ = 0;
   TimePoint deadline_;
   Duration interval_{};
   PollModeration moderation_{[](pid_t thread_id) { return thread_id / kThreadCountPerProcess; },
+                             [this](pid_t) {
+                               ++read_count_;
+                               return core_waits_;
+                             },
                              [this](TimePoint deadline, Duration interval) {
                                deadline_ = deadline;
                                interval_ = interval;
@@ -58,8 +67,28 @@ TEST_F(PollModerationTest, IntervalFollowsTheStepsWithinItsLimits) {
   EXPECT_EQ(GetInterval(), PollModeration::kMaxInterval);
 }
 
+TEST_F(PollModerationTest, WaitForADirectorysLockIsNoWaitForACore) {
+  max_core_wait_ = 100us;
+  RunSteps(8ms, 10 * kWindowDuration);
+  EXPECT_EQ(GetInterval(), 0s);
+  max_core_wait_ = 2ms;
+  RunSteps(8ms);
+  EXPECT_EQ(GetInterval(), 3ms);
+  max_core_wait_ = 100us;
+  RunSteps(8ms);
+  EXPECT_EQ(GetInterval(), 0s);
+}
+
+TEST_F(PollModerationTest, OnlyAFewThreadsOfSlowWindowsAreSampled) {
+  RunSteps(1ms, 10 * kWindowDuration, /*thread_count=*/50);
+  EXPECT_EQ(read_count_, 0);
+  RunSteps(8ms, 10 * kWindowDuration, /*thread_count=*/50);
+  EXPECT_EQ(GetInterval(), 6ms);
+  EXPECT_LE(read_count_, 10 * 2 * PollModeration::kMaxSampleCountPerWindow);
+}
+
 TEST_F(PollModerationTest, FewThreadsAreNotModerated) {
-  RunSteps(8ms, 2 * kWindowDuration, PollModeration::kMinThreadCount - 1);
+  RunSteps(8ms, 4 * kWindowDuration, PollModeration::kMinThreadCount - 1);
   EXPECT_EQ(GetInterval(), 0s);
 }
 
