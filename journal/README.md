@@ -184,6 +184,7 @@ An entry describes its own time, and the [manual](../README.md#documentation) th
 - [Answering repeated requests without their handlers](reply-table.md)
 - [FUSE over io_uring](fuse-over-io-uring.md)
 - [The cost of a path walk, and the event loop on its caller's core](caller-colocation.md)
+- [Speed on one machine after 0.3.0](speed-after-0.3.0.md)
 
 ## The change feed
 

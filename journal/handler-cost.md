@@ -2,7 +2,7 @@
 
 ## Problem
 
-A file of the main job cost a mount 7.9 ms at full size, and its event loop limits the rate on one machine. This entry accounts for the part that is no path walk.
+A file of the main job cost a mount 7.9 ms at full size, and its event loop is the busiest thread on one machine. This entry accounts for the part that is no path walk.
 The guess was that the hidden inode, workers, epochs or sweeps would be a large share. None is.
 
 The figures are from a 32-vCPU EPYC machine with a load average of 70 to 290 from other work. A job ran on six of its vCPUs, and its mounts alternated between the
@@ -83,5 +83,7 @@ events opens a new file while its creator sleeps between the reply and that chec
 
 ## What stands in the way
 
-The handlers' work is a few hundred functions, none above 0.5%, and each remaining request is needed for an exact answer. In the saturated runs, nine threads used a whole core each,
-presumably the eight event loops and one more, while a quarter of the machine was idle. So 1.5 times the rate probably needs a second event loop in each mount, or far fewer requests of path walks.
+The handlers' work is a few hundred functions, none above 0.5%, and each remaining request is needed for an exact answer.
+In the saturated job, [a mount's event loop uses 71 to 76% of a core](speed-after-0.3.0.md#threads), no thread uses more, and a quarter of the machine is idle.
+An earlier reading of nine threads at a whole core each was wrong: it came from `top -H`, which showed a process's total in its main thread's row.
+So a second event loop alone is unlikely to give 1.5 times the rate. That probably needs far fewer requests of path walks.
