@@ -25,7 +25,15 @@ bool ThreadRecord::NeedsHandler(TimePoint now) const {
          trace.former_parent.node_id != 0 || !removed_name_.empty() || IsRestarted(now);
 }
 
+ThreadRecord::DeferredTarget* ThreadRecord::FindDeferredTarget(InodeId parent,
+                                                               std::string_view name) const {
+  const bool is_match =
+      deferred_target && deferred_target->parent == parent && deferred_target->name == name;
+  return is_match ? deferred_target.get() : nullptr;
+}
+
 void ThreadRecord::FinishRestartedCall() {
+  deferred_target.reset();
   restart_time_.reset();
   removed_name_.clear();
 }

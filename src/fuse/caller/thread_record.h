@@ -55,6 +55,14 @@ class ThreadRecord {
     bool is_exchange = false;
   };
 
+  // The new name of a directory's deferred rename. Another client may create a directory there and
+  // move it away again, so the second attempt gets a private node for it, like a restarted removal.
+  struct DeferredTarget {
+    InodeId parent{};
+    std::string name;
+    bool has_private_node = false;  // From the last lookup that found a directory there.
+  };
+
   explicit ThreadRecord(pid_t thread_id) : thread_id_(thread_id) {}
 
   pid_t thread_id() const { return thread_id_; }
@@ -81,11 +89,14 @@ class ThreadRecord {
   // Call before RecordRestart for an rmdir or a rename, with the name that it removes or replaces.
   void RecordRemoval(std::string name) { removed_name_ = std::move(name); }
   bool IsRestartedRemoval(std::string_view name) const { return removed_name_ == name; }
+  // Returns nullptr unless deferred_target is that name.
+  DeferredTarget* FindDeferredTarget(InodeId parent, std::string_view name) const;
   void FinishRestartedCall();
 
   RequestTrace trace;
   std::unique_ptr<CreateConflict> create_conflict;
   std::unique_ptr<DeferredRename> deferred_rename;
+  std::unique_ptr<DeferredTarget> deferred_target;
   std::optional<size_t> stale_change_hash;  // See restarted_change.h.
   std::optional<InodeId> stale_open_inode;  // Set if its last open found an outdated node.
   bool has_restarted_since_open = false;

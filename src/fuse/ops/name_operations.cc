@@ -206,7 +206,10 @@ Task<Status> RunRemoval(Request& request, std::optional<DirectoryNodes::Location
   request.BeginDirectoryChange(source.value_or(target).first, /*is_removal=*/!source);
   DirectoryNodes& nodes = request.mount().directory_nodes;
   ThreadRecord& thread = request.thread();
-  const bool is_restarted = thread.IsRestartedRemoval(target.second);
+  const auto* const deferred_target =
+      thread.FindDeferredTarget(KernelNode(target.first).inode(), target.second);
+  const bool is_restarted = thread.IsRestartedRemoval(target.second) ||
+                            (deferred_target != nullptr && deferred_target->has_private_node);
   // The kernel then moves a node that no other lookup gets, instead of the indexed one.
   const bool is_source_private = source && thread.IsRestartedRemoval(source->second);
   thread.FinishRestartedCall();
@@ -260,7 +263,7 @@ Task<Status> RunRemoval(Request& request, std::optional<DirectoryNodes::Location
     if (!is_same_name) nodes.RemoveLocation(target);
     if (source_node) nodes.MoveNode(*source_node, target);
   }
-  // A deferred rename replaces no directory. A private node would detach a source of the same name.
+  // A deferred rename has a DeferredTarget instead, which spares a source of the same name.
   if (HasErrorCode(status, ErrorCode::kStale) && !is_restarted && !thread.deferred_rename)
     thread.RecordRemoval(target.second);
   co_return status;
@@ -324,8 +327,9 @@ Task<Status> RenameEntry(Request& request, KernelNode parent, std::string name,
   // The rename of a file within its directory locks only that directory, like any other change.
   // One that replaces a directory may need its only restart for RunRemoval.
   const DirectoryNodes& nodes = request.mount().directory_nodes;
+  const bool is_directory = nodes.FindNode({parent.id, name}).has_value();
   const bool may_defer = !request.thread().MayBeRestarted() &&
-                         (parent.id != new_parent.id || nodes.FindNode({parent.id, name})) &&
+                         (parent.id != new_parent.id || is_directory) &&
                          !nodes.FindNode({new_parent.id, new_name});
   const auto rename = [&](InodeId expected_inode) -> Task<Status> {
     ThreadRecord::DeferredRename names{parent.inode(), name, new_parent.inode(), new_name};
@@ -334,8 +338,13 @@ Task<Status> RenameEntry(Request& request, KernelNode parent, std::string name,
                                      new_name, flags != 0, expected_inode, is_deferrable);
     });
   };
-  co_return co_await RunRemoval(request, std::pair(parent.id, name), {new_parent.id, new_name},
-                                rename);
+  Status status =
+      co_await RunRemoval(request, std::pair(parent.id, name), {new_parent.id, new_name}, rename);
+  if (request.thread().deferred_rename && is_directory && flags == 0) {
+    request.thread().deferred_target =
+        std::make_unique<ThreadRecord::DeferredTarget>(new_parent.inode(), new_name);
+  }
+  co_return status;
 }
 
 }  // namespace

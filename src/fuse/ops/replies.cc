@@ -14,7 +14,11 @@ Status ReplyWithDirectory(Request& request, KernelNode parent, const std::string
   DirectoryNodes& nodes = mount.directory_nodes;
   const InodeId directory{attributes.inode()};
   const DirectoryNodes::Location location(parent.id, name);
-  const bool is_private = request.thread().IsRestartedRemoval(name);
+  bool is_private = request.thread().IsRestartedRemoval(name);
+  if (auto* const target = request.thread().FindDeferredTarget(parent.inode(), name)) {
+    target->has_private_node = !request.is_mutation() && request.lookup_history().is_destination();
+    is_private |= target->has_private_node;
+  }
   const bool is_known = !is_private && nodes.HasNodeAt(location, directory);
   const KernelNode node = nodes.AcquireNode(directory, location, is_private);
   fuse_entry_param entry{.ino = node.id, .attr = RecordAttributes(request, node, attributes)};

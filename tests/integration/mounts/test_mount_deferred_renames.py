@@ -1,9 +1,12 @@
 """A rename that waits for a shard or a client does not hold the kernel's rename lock."""
 
 import errno
+import itertools
 import os
+import random
 import signal
 import subprocess
+import threading
 import time
 from collections.abc import Iterator
 from concurrent.futures import Future, ThreadPoolExecutor, wait
@@ -111,6 +114,45 @@ def test_delayed_rename_keeps_a_directory_attached(cluster: Cluster, has_target:
         assert os.readlink(f"/proc/self/fd/{descriptor}") == str(target)
     finally:
         os.close(descriptor)
+
+
+def move_directories(mount: Mount, seed: int, stop_event: threading.Event) -> None:
+    """Move new directories to two names that other clients use too, and away from those."""
+    generator = random.Random(seed)
+    for count in itertools.takewhile(lambda _: not stop_event.is_set(), itertools.count()):
+        shared_path = mount / generator.choice("ab") / "target"
+        own_path = mount / "c" / f"{seed}-{count}"
+        try:
+            if generator.random() < 0.5:
+                (own_path / "child").mkdir(parents=True)
+                own_path.rename(shared_path)
+            else:
+                shared_path.rename(own_path)
+        except OSError as error:
+            assert error.errno in (errno.ENOENT, errno.ENOTEMPTY), error
+
+
+def test_deferred_rename_survives_a_target_that_is_created_and_moved(cluster: Cluster) -> None:
+    cluster.run("feed", "register", "reader")  # A directory's rename then needs every shard.
+    mounts = [cluster.mount() for _ in range(8)]
+    for name in "abc":
+        (mounts[0] / name).mkdir()
+    stop_event = threading.Event()
+    with ThreadPoolExecutor(max_workers=len(mounts)) as executor:
+        movers = [
+            executor.submit(move_directories, mount, seed, stop_event)
+            for seed, mount in enumerate(mounts)
+        ]
+        try:
+            for name in 6 * cluster.list_node_names("metadata"):
+                time.sleep(0.15)
+                cluster.pause_nodes(name)
+                time.sleep(0.7 * DEFERRAL_TIMEOUT_S)
+                cluster.resume_nodes(name)
+        finally:
+            stop_event.set()
+    for mover in movers:
+        mover.result()
 
 
 def test_delayed_rename_keeps_the_mount_on_a_file(cluster: Cluster, tmp_path: Path) -> None:
