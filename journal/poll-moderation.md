@@ -31,6 +31,7 @@ as the time from an answered getattr of a directory to the same thread's lookup 
 | The step must be 2 ms or more, and four threads must be active | Otherwise nothing is gathered |
 | That must hold for every process. The first request of any other one ends the interval | A shell beside an overloading job would otherwise pay the interval for each request |
 | A window in which receiver threads answered more requests than there were steps does not count | The event loop sees only a few steps then, and two requests around a receiver's reply would look like one slow step |
+| A step counts only up to twice the wait for a core that the kernel reports | It also includes [the wait for a directory's lock](bugs/moderation-slowed-changes-of-directories.md) |
 | A timer ends the sleep | The barriers poll with timers, often under a directory's lock |
 
 The sleep covers the network too, so the mount also sends a tenth fewer packets. It answers a revocation or a page fault up to 16 ms later.

@@ -85,3 +85,8 @@ The target of 3,940 needs over 90% of both. The mounts use 13.5 cores and the se
 So the largest remaining cost is the number of kernel requests, [most of which are path walks](handler-cost.md#counts).
 
 On disk the rate is 17% lower than on tmpfs, and the p50 is 5 ms higher. The disk's limit was not measured in these runs.
+
+## The slower jobs again
+
+Mounts of both builds then alternated on one cluster on disk, on another idle machine of that type. Writing 8 MiB in calls of 4 KiB took a median of 1.20 s with 0.3.0 and 1.34 s with the new mount in six pairs,
+and 1.14 s and 1.10 s in eight more, or 1.18 s without `CAP_SYS_NICE`. So that loss is neither confirmed nor explained. A warm `ls -lR` of 1,000 files took 1.34 s and 0.67 s.

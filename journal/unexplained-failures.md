@@ -66,7 +66,6 @@ previous server's lease.
 ## `ESTALE` from `link`
 
 `test_crash_in_cross_shard_transaction[deciding]` failed once at a load average near 200, with one `ESTALE` in 26,348 calls. A `link` waited 1 s for the failover, while other clients renamed
-and removed the same names. The cause is unknown, and the checker is unchanged.
+and removed the same names.
 
-The first guess was a source that was removed during both of the kernel's attempts, as [with `chmod`](bugs/chmod-beside-two-removals.md). A test refuted it: a link to a deleted inode gives `ENOENT`.
-The remaining candidate, from reading only, is the `ESTALE` that `FindUsableEntry` gives for a name that may be a new target, if the kernel has already used its one restart. That code is the same in 0.3.0.
+It recurred twice, and is [now explained](bugs/deferred-rename-gave-estale.md). Two earlier guesses took the checker's name of the operation for the system call.

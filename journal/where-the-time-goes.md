@@ -475,3 +475,84 @@ After 10.5 s, the map server moved both its shards because clients could not rea
 The map server could avoid a successor with much steal time, or clients could connect more slowly. Neither is built.
 
 One more shard moved because its server was slow. From 10 s after the last arrival on, a client host with a backlog had 72 to 90% steal time, and its sampler of 1 s ran only every 4 s. Its 36 mounts were evicted, which failed 82 calls with `EIO`.
+
+## A twelfth of the size, 44942827
+
+Eight client hosts, five storage hosts and five metadata hosts had the full size's load per host, at 1,430 files/s for 50 s. A file cost 6.9 ms in mounts, 2.0 in callers, 2.6 in storage nodes and 1.3 in shards, so this size does predict the costs.
+It does not predict the tail: the p99 was 121 ms, and `rename` had 1.2 times that of `create`.
+
+Wake-ups were the largest item of a mount, and no function of ours had 1%. Page faults were 11% of a mount and 21% of a storage node in the first 20 s, but only 2 to 3% after a minute, so the growth of the caches was left alone.
+
+## Less work per file, ada8880e
+
+The layout is that of 5f5b0117, with five failure domains. Both builds ran on the same machines, each time on a new cluster, without snapshots or coding. 0.3.0 ran first when saturated, and second in the other two pairs.
+The idle network had a p50 of 15 ms and a p99 of **122 ms**. Two client hosts ran `perf` for 8 s of the new build's long run; one of them had been behind from the start.
+
+| 20,000 files/s from idle, for 300 s | 0.3.0 | ada8880e | Target |
+| --- | --- | --- | --- |
+| Verified files/s | 19,601 | **20,003** | |
+| Time; the limit from the storage hosts' network, counted as above | 300 s; 75 s | 300 s; 76 s | |
+| Create to close: p50, p99, p99.9 (ms) | 47, 1,804, 11,409 | 36, **2,416**, 15,905 | A p99 of 244: missed |
+| The median host's p99: in all; in 10 s from second 50 on (ms) | 302; 109 to 232 | 216; 84 to 184 | |
+| Hosts that did not catch up; their abandoned tasks | 12; 23,259 | 6; 8,257 | None below 40% steal: missed, with four |
+| Longest stall: the median host, 90%, the worst (s) | 10.2, 58.6, 298 | 10.2, 18.2, 330 | 3: missed |
+| Mounted: 50%, 90% and the last of the client hosts (s) | 7.1, 9.8, 13.7 | 6.7, 8.7, 14.7 | |
+| Produced; tasks arrive until second 310 | 310.7, 321.0, 332.6 | 311.8, 312.5, 337.6 | |
+| Verified or abandoned | 311.2, 321.1, 332.7 | 312.0, 313.5, 337.7 | |
+| Client hosts: busy, idle, steal | 60%, 28%, 12% | 54%, 33%, 13% | |
+| Storage hosts: busy, disk pending, idle, steal | 57%, 4%, 26%, 13% | 56%, 4%, 29%, 11% | |
+| Metadata hosts: busy, idle, steal | 45%, 43%, 12% | 44%, 44%, 11% | |
+| CPU ms per file: mount, its caller, storage node, shard | 8.03, 2.44, 2.90, 0.88: 14.3 | 6.77, 2.07, 2.64, 0.82: **12.3** | 8: missed |
+| The tunnel and kernel threads of all hosts | 10.4 | 10.3 | |
+| A mount's wait for a core, ms per file | 80 | 31 | |
+| `rename`; `create`; `stat`: p99 (ms) | 4,832; 784; 1,678 | 1,044; 956; 128 | 1.5 times `create`: **met,** with 1.1 |
+| Tasks' time in private directories: `stat`, `rename` | 45%, 19% | 14%, 12% | |
+| A journal batch; one replica's append: mean (ms) | 15.7; 2.3 | 13.1; 1.8 | |
+| Packets per file | 53 | 51 | 40: missed |
+| Feed lag, p99 (ms) | 172 | 174 | 200: met by both |
+| Shards moved without a fault | 0 | 2: one for packet loss, and one back | |
+| Calls that the promise checker judged, without a violation | 44,269 | 40,159 | |
+
+Saturated with 32 tasks per host for 15 s, 0.3.0 verified 16,221 files/s and ada8880e 18,616, with 16% and 23% steal time on the client hosts. Both were still rising, and the long run then verified 24,747 files/s while it worked off its start.
+So the highest rate is not established, and the target of 28,000 is not shown. In the new build's saturated run, client hosts spent 38% computing and 16% sending; storage hosts 22%, 23% and 9% in disk code; metadata hosts 18% and 25%.
+Its tasks waited mostly for name changes (56% of their time), writes (15%), listings (11%) and reads (7%).
+
+**Most hosts gained, and the merged p99 did not.** Three hosts got 2.7% of the offered files and stayed behind for the whole run, so they are that percentile. Two had 55 and 59% steal time. The third had 12%, but was 86% busy under both builds,
+and verified 124 files/s instead of 67. The others that were behind at the end had 1, 27 and 352 tasks left.
+
+| Steal of a client host | Hosts: 0.3.0, ada8880e | Their median p99 (ms) | Longest stall (s) |
+| --- | --- | --- | --- |
+| 0 to 10% | 55, 59 | 216, 190 | 26, 18 |
+| 10 to 20% | 37, 35 | 510, 346 | 258, 281 |
+| 20 to 30% | 14, 11 | 952, 505 | 168, 54 |
+| 30 to 40% | 4, 4 | 5,344, 1,816 | 169, 101 |
+| 40 to 60% | 2, 3 | 25,904 and 49,929; 1,980 to 95,563 | 298, 330 |
+
+**The median host's longest stall has a second cause.** Around second 70, a metadata host lost 60% of its time. Calls of nearly all hosts to its shard took up to 12.7 s, until the shard moved for packet loss.
+Both saturated runs had such a host too. Nothing moves load away from it sooner.
+
+The mounts gained 16%, against about half on one machine with idle cores and no network delay (`caller-colocation.md`). They still switch 130 times per file, against 138. How many replies were colocated was not recorded.
+
+### Failures at 18,000 files/s
+
+Hosts were cut off at about seconds 25, 45 and 70 of 110, and each cut took 2 to 3 s to apply. No call failed, no client was evicted, and the promise checker found no violation in 6,615 and 28,721 calls.
+
+| A host's longest call on a file: median, 90% of hosts (s) | 0.3.0 | ada8880e | Target |
+| --- | --- | --- | --- |
+| A storage host | None among its 100 slowest calls, which took 1.1 s or more | The same, at 2.1 s or more | 3 |
+| A metadata host; its takeover | 2.4, 2.6; 0.49 | 2.6, 3.0; 0.40 | 3: met |
+| The rest of that domain; five takeovers | 4.5, 5.2; 0.8 to 2.0 | **5.5,** 6.6; 0.7 to 1.6 | 5: missed |
+| Verified files/s; hosts that did not catch up | 17,902; 5 | 18,344; 3 | |
+
+**These runs show no gain from [the wait at other shards](failover-herd.md).** The successors had 3% and 13% steal time, so neither run had the condition of the 15 s under e499d2ad. The gain for a starved successor is only simulated.
+In the new build's run, a sixth shard moved for packet loss 1 s after the domain's, which may be the additional second. One more moved later, as did one of 0.3.0.
+Seven storage nodes of one host with 1% steal time were marked down 15 s after the domain's loss. Their logs were not kept, and the cause is unknown.
+
+### What stands in the way
+
+| Target | Obstacle | Measurement |
+| --- | --- | --- |
+| The p99 and the longest stall | A fixed share on hosts whose capacity is below it, and starved metadata hosts | The two paragraphs above |
+| 8 ms per file | 109 kernel requests, each of which an exact answer needs, and their wake-ups | `caller-colocation.md`, `handler-cost.md` |
+| 40 packets | About 36 carry the job's messages, and TCP adds about 8 acknowledgements | `packets-per-file.md` |
+| 28,000 files/s | 22.6 ms per file with the tunnel would need 633 of the 700 vCPUs that steal time leaves | The first table |
